@@ -120,6 +120,7 @@ impl Api {
             .add_route("delete_value", "delete", key_value::handle_delete)
             .add_route("locate_key", "locate", key_value::handle_locate)
             .add_route("scan_keys", "scan", scan::handle_scan)
+            .add_route("query_readings", "readings", routes::readings::handle_readings)
             .add_route("list_stations", "stations", stations::handle_stations)
             .add_route("list_ranges", "ranges", damage::handle_ranges)
             .add_route("list_unavailable_keys", "unavailable", damage::handle_unavailable)

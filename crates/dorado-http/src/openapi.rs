@@ -1,7 +1,7 @@
 //! The OpenAPI description, which is generated from the annotations of the handlers.
 
 use axum::{Json, http::Method, response::IntoResponse};
-use dorado_client::{ErrorBody, MAX_TIMEOUT, ScanSummary};
+use dorado_client::{ClosedLoss, ErrorBody, MAX_TIMEOUT, MissingInterval, ScanSummary};
 use dorado_node::Node;
 use serde::Serialize;
 use utoipa::{
@@ -33,6 +33,7 @@ use crate::{
         key_value::handle_delete,
         key_value::handle_locate,
         scan::handle_scan,
+        crate::routes::readings::handle_readings,
         stations::handle_stations,
         damage::handle_ranges,
         damage::handle_unavailable,
@@ -84,6 +85,25 @@ pub enum ScanLine {
         value: Option<String>,
     },
     Summary(ScanSummary),
+}
+
+/// The rows of a question, and the members of a scan's summary.
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "a schema for a body that is streamed")]
+pub struct ReadingsBody {
+    /// Each has `station`, `time`, and a member for each field.
+    #[schema(value_type = Vec<Object>)]
+    readings: (),
+    /// True if no row was omitted.
+    complete: bool,
+    /// The number of rows.
+    count: u64,
+    /// The intervals of keys that could not be read.
+    missing: Vec<MissingInterval>,
+    /// The closed losses that overlap the keys.
+    closed_losses: Vec<ClosedLoss>,
+    /// The retention policy has deleted readings of the period up to before this time.
+    expired_before: Option<String>,
 }
 
 /// One line of a batch: a key with either `value` or `"delete": true`.

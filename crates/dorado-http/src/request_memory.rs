@@ -51,7 +51,9 @@ impl Budgets {
     pub fn assign_request(&self, operation: &str) -> RequestMemory {
         let (budget, base_bytes, admission_timeout) = match operation {
             "put" | "delete" | "batch" | "bases" => (&self.bodies, 0, ADMISSION_TIMEOUT),
-            "get" | "locate" | "scan" => (&self.reads, QUORUM_BYTES, ADMISSION_TIMEOUT),
+            "get" | "locate" | "scan" | "readings" => {
+                (&self.reads, QUORUM_BYTES, ADMISSION_TIMEOUT)
+            }
             "ranges" | "unavailable" => {
                 (&self.surveys, 2 * REPORT_BYTES, OPERATOR_ADMISSION_TIMEOUT)
             }

@@ -3,7 +3,7 @@
 //! Nothing is normalized or guessed: a misspelled parameter or a stray `%` that was ignored would
 //! silently read or write other keys than the client meant.
 
-use std::{borrow::Cow, ops::RangeInclusive, time::Duration};
+use std::{borrow::Cow, fmt::Display, ops::RangeInclusive, time::Duration};
 
 use dorado_client::{DEFAULT_TIMEOUT, MAX_TIMEOUT};
 use dorado_core::Key;
@@ -13,6 +13,9 @@ use crate::error::{ApiError, ErrorCode};
 
 /// The parameter that every route accepts.
 pub const TIMEOUT_PARAMETER: &str = "timeout_ms";
+
+/// The parameters that may be given more than once. Their values may contain any separator.
+const LIST_PARAMETERS: [&str; 3] = ["station", "field", "aggregate"];
 
 /// Returns the key of a path of the form `/v1/{resource}/{key}`.
 pub fn parse_path_key(path: &str) -> Result<Key, ApiError> {
@@ -57,7 +60,9 @@ impl Query {
                 let cause = format!("is unknown, expected one of: {expected_names}");
                 return Err(create_parameter_error(&decoded_name, &cause));
             };
-            if parameters.iter().any(|(earlier_name, _)| *earlier_name == name) {
+            if !LIST_PARAMETERS.contains(&name)
+                && parameters.iter().any(|(earlier_name, _)| *earlier_name == name)
+            {
                 return Err(create_parameter_error(name, "is given more than once"));
             }
             // A bare `reverse` looks like a flag, so treating it as absent would mislead.
@@ -77,13 +82,31 @@ impl Query {
         Some(value.as_str()).filter(|value| !value.is_empty())
     }
 
+    /// Returns every value of a parameter that may be repeated, also the empty ones.
+    pub fn list_texts(&self, name: &'static str) -> impl Iterator<Item = &str> {
+        let parameters = self.parameters.iter().filter(move |(other_name, _)| other_name == name);
+        parameters.map(|(_, value)| value.as_str())
+    }
+
+    /// Parses a parameter. An error of `parse` is the predicate of a sentence about it.
+    pub fn parse_with<T, E: Display>(
+        &self,
+        name: &str,
+        parse: impl Fn(&str) -> Result<T, E>,
+    ) -> Result<Option<T>, ApiError> {
+        self.get_text(name)
+            .map(parse)
+            .transpose()
+            .map_err(|cause| create_parameter_error(name, cause))
+    }
+
     /// Returns a Boolean parameter, which is false if absent.
     pub fn parse_flag(&self, name: &str) -> Result<bool, ApiError> {
         match self.get_text(name).map(str::to_ascii_lowercase).as_deref() {
             Some("true" | "1") => Ok(true),
             Some("false" | "0") | None => Ok(false),
             Some(value) => {
-                Err(create_parameter_error(name, &format!("is {value:?}, expected true or false")))
+                Err(create_parameter_error(name, format!("is {value:?}, expected true or false")))
             }
         }
     }
@@ -108,7 +131,7 @@ impl Query {
     }
 }
 
-fn create_parameter_error(name: &str, cause: &str) -> ApiError {
+pub fn create_parameter_error(name: &str, cause: impl Display) -> ApiError {
     ErrorCode::InvalidParameter.with_message(format!("query parameter `{name}` {cause}"))
 }
 

@@ -114,7 +114,7 @@ impl MemoryAccount {
     }
 
     /// Charges `byte_count` without using the reservation, if most of the budget is free.
-    pub(crate) fn try_charge_read_ahead(&self, byte_count: usize) -> Option<MemoryCharge> {
+    pub fn try_charge_read_ahead(&self, byte_count: usize) -> Option<MemoryCharge> {
         let usage = Usage { charged_bytes: byte_count, reserved_bytes: 0 };
         self.budget.create_account().try_add_usage(usage, Some(Priority::ReadAhead)).ok()
     }

@@ -10,7 +10,7 @@ use jiff::Timestamp;
 /// The length of a station that leaves room for `/` and the timestamp.
 const MAX_STATION_BYTES: usize = MAX_KEY_BYTES - 1 - TIMESTAMP_BYTES;
 /// 0000-01-01T00:00:00Z. An earlier timestamp has a sign, and would not sort by time.
-const MIN_UNIX_SECOND: i64 = -62_167_219_200;
+pub(crate) const MIN_UNIX_SECOND: i64 = -62_167_219_200;
 
 /// Why a station and a time have no key.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -13,6 +13,7 @@
 mod decoder;
 mod key;
 mod label;
+pub mod query;
 mod reading;
 mod request_target;
 pub mod time;

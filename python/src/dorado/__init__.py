@@ -7,8 +7,7 @@
 ...     print(record.key, record.value)
 """
 
-from collections.abc import Iterable
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Unpack
 
 from ._client import Client, WriteReceipt, connect
 from ._errors import (
@@ -18,9 +17,9 @@ from ._errors import (
     PeerUnreachableError,
     PreconditionFailedError,
 )
+from ._question import Question, Stations
 from ._readings import IncompleteReadingsError
 from ._scan import ClosedLoss, IncompleteScanError, MissingInterval, Record, Scan, ScanSummary
-from ._times import Duration, Time
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -36,22 +35,24 @@ __all__ = [
     "MixedUnitsError",
     "PeerUnreachableError",
     "PreconditionFailedError",
+    "Question",
     "Record",
     "Scan",
     "ScanSummary",
     "WriteReceipt",
     "connect",
     "readings",
+    "stations",
 ]
 
 
-def readings(
-    station: str | Iterable[str],
-    *,
-    last: Duration | None = None,
-    since: Time | None = None,
-    until: Time | None = None,
-) -> "pd.DataFrame":
+def readings(station: Stations = None, **question: Unpack[Question]) -> "pd.DataFrame":
     """Returns :meth:`Client.readings` from the default local cluster, or else the default peer."""
     with connect() as client:
-        return client.readings(station, last=last, since=since, until=until)
+        return client.readings(station, **question)
+
+
+def stations() -> "pd.DataFrame":
+    """Returns :meth:`Client.stations` from the default local cluster, or else the default peer."""
+    with connect() as client:
+        return client.stations()

@@ -2,16 +2,16 @@
 
 import json
 import os
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, Self
+from typing import TYPE_CHECKING, Any, Literal, Self, Unpack
 from urllib.parse import quote
 
 import pyarrow as pa
 
-from ._blocks import READING_COLUMNS, RECORD_COLUMNS
+from ._blocks import RECORD_COLUMNS, TIMESTAMP
 from ._discovery import (
     TOKEN_VARIABLE,
     Endpoint,
@@ -20,9 +20,9 @@ from ._discovery import (
     select_default_finder,
 )
 from ._errors import ApiError
+from ._question import Question, Stations, create_request
 from ._readings import TableReader, convert_to_frame
-from ._scan import Record, Scan, ScanRequest, find_interval
-from ._times import Duration, Time, find_station_interval
+from ._scan import IncompleteScanError, MissingInterval, Record, Scan, ScanRequest, find_interval
 from ._transport import Transport
 
 if TYPE_CHECKING:
@@ -120,39 +120,54 @@ class Client:
         request = ScanRequest(self._transport, RECORD_COLUMNS, intervals, limit, reverse, keys_only)
         return Scan(request, allow_incomplete)
 
-    def readings(
-        self,
-        station: str | Iterable[str],
-        *,
-        last: Duration | None = None,
-        since: Time | None = None,
-        until: Time | None = None,
-    ) -> "pd.DataFrame":
-        """Returns a station's readings in time order, in columns such as ``tempf[degF]``.
+    def readings(self, station: Stations = None, **question: Unpack[Question]) -> "pd.DataFrame":
+        """Returns readings by station and time, in columns such as ``tempf[degF]``.
 
         Args:
-            station: A name, or several. A field gets one column for each of its units.
-            last: Only readings since this long ago, such as ``"30d"``.
-            since: Only readings from this time on: a date, or a time with a time zone.
-            until: Only readings before this time.
+            station: One station, several, or None for all. A field gets one column for each of
+                its units.
+            question: See :class:`Question`.
 
         Raises:
             IncompleteReadingsError: If some readings could not be read.
         """
-        request = self._create_station_request(station, last, since, until)
+        request = create_request(self._transport, station, question)
         return TableReader(request, convert_to_frame).read_table()
 
-    def readings_arrow(
-        self,
-        station: str | Iterable[str],
-        *,
-        last: Duration | None = None,
-        since: Time | None = None,
-        until: Time | None = None,
-    ) -> pa.Table:
+    def readings_arrow(self, station: Stations = None, **question: Unpack[Question]) -> pa.Table:
         """Returns :meth:`readings` as an Arrow table, in which only its label selects a column."""
-        request = self._create_station_request(station, last, since, until)
+        request = create_request(self._transport, station, question)
         return TableReader(request, lambda table: table).read_table()
+
+    def stations(self) -> "pd.DataFrame":
+        """Returns the columns ``station``, ``first_time`` and ``last_time``, in key order.
+
+        Raises:
+            IncompleteScanError: If stations may be missing.
+        """
+        rows: list[dict[str, str | None]] = []
+        next_key: str | None = ""
+        while next_key is not None:
+            parameters = {"start": next_key}
+            with self._transport.open_response("GET", "/v1/stations", parameters) as response:
+                page = json.load(response)
+            if missing := page["missing"]:
+                raise IncompleteScanError(
+                    [MissingInterval(gap["start"], gap["end"], gap["reason"]) for gap in missing]
+                )
+            rows += page["stations"]
+            next_key = page["next_key"]
+        types: dict[str, pa.DataType] = {
+            "station": pa.string(),
+            "first_time": TIMESTAMP,
+            "last_time": TIMESTAMP,
+        }
+        columns = {
+            name: pa.array([row[name] for row in rows], pa.string()).cast(column_type)
+            for name, column_type in types.items()
+        }
+        frame: pd.DataFrame = pa.table(columns).to_pandas()
+        return frame
 
     def close(self) -> None:
         """Closes the idle connections."""
@@ -163,17 +178,6 @@ class Client:
 
     def __exit__(self, *exception: object) -> None:
         self.close()
-
-    def _create_station_request(
-        self,
-        station: str | Iterable[str],
-        last: Duration | None,
-        since: Time | None,
-        until: Time | None,
-    ) -> ScanRequest:
-        names = {station} if isinstance(station, str) else set(station)
-        intervals = sorted(find_station_interval(name, last, since, until) for name in names)
-        return ScanRequest(self._transport, READING_COLUMNS, intervals)
 
     def _send_write(
         self,

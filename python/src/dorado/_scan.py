@@ -1,16 +1,20 @@
 """Streaming scans. Every key of a scan is either delivered, or lies in a missing interval."""
 
-from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from datetime import datetime
 from functools import partial
 from http.client import HTTPResponse
 from itertools import chain, repeat
 from typing import Any, NamedTuple, Self
+from urllib.parse import urlencode
 
 from ._blocks import RECORD_COLUMNS, Block, decode_block, read_frame
 from ._errors import ApiError, DoradoError, PeerUnreachableError
 from ._transport import Transport
+
+# The stations of one request. The peer and common proxies limit the length of a URL.
+_MAX_STATION_QUERY_BYTES = 4000
 
 
 class Record(NamedTuple):
@@ -92,12 +96,19 @@ class ScanRequest:
     limit: int | None = None
     reverse: bool = False
     keys_only: bool = False
+    # The parameters of `/v1/readings`, or None for a scan of keys and values as they are stored.
+    question: Mapping[str, object] | None = None
+    # The stations of that question in key order, or None for all.
+    stations: Sequence[str] | None = None
 
     def select_missing(self, missing: Iterable[MissingInterval]) -> Self:
         """Returns the same scan of only the keys in ``missing``."""
         merged: list[tuple[str, str | None]] = []
-        for interval in sorted(missing, key=lambda interval: interval.start):
-            start, end = interval.start, interval.end
+        intervals = [(interval.start, interval.end) for interval in missing]
+        if self.question is not None:
+            # A statistic or a latest reading depends on the other keys of its station.
+            intervals = [_widen_to_stations(*interval) for interval in intervals]
+        for start, end in sorted(intervals, key=lambda interval: interval[0]):
             if merged and ((last_end := merged[-1][1]) is None or start <= last_end):
                 start = merged.pop()[0]
                 end = None if end is None or last_end is None else max(end, last_end)
@@ -106,20 +117,20 @@ class ScanRequest:
 
     def read_blocks(self, summary: ScanSummary) -> Generator[Block]:
         """Yields the blocks of every interval, and records the outcome in ``summary``."""
-        for start, end in self.intervals:
+        for start, end, stations in self._list_parts():
             if summary.count == self.limit:
                 return
-            parameters = {
-                "start": start,
-                "end": end,
+            options = self.question or {
                 "limit": None if self.limit is None else self.limit - summary.count,
                 "reverse": self.reverse,
                 "keys_only": self.keys_only,
             }
+            path = "/v1/scan" if self.question is None else "/v1/readings"
+            parameters = {"start": start, "end": end, "station": stations, **options}
             headers = {"Accept": self.media_type}
             try:
                 with self.transport.open_response(
-                    "GET", "/v1/scan", parameters, None, headers
+                    "GET", path, parameters, None, headers
                 ) as response:
                     yield from self._read_response(response, summary)
             except (PeerUnreachableError, ApiError) as error:
@@ -127,6 +138,14 @@ class ScanRequest:
                     raise
                 # Only the summary names the intervals that the peer skipped between its records.
                 summary.missing.append(MissingInterval(start, end, f"no summary: {error}"))
+
+    def _list_parts(self) -> Iterator[tuple[str, str | None, list[str] | None]]:
+        """Yields the bounds and the stations of each request."""
+        for start, end in self.intervals:
+            if self.stations is None:
+                yield start, end, None
+            else:
+                yield from _split_interval(start, end, self.stations)
 
     def _read_response(self, response: HTTPResponse, summary: ScanSummary) -> Iterator[Block]:
         if (media_type := response.getheader("Content-Type")) != self.media_type:
@@ -154,6 +173,32 @@ class ScanRequest:
             cutoff = datetime.fromisoformat(header["expired_before"])
             summary.expired_before = max(cutoff, summary.expired_before or cutoff)
         summary.next_key = header["next_key"]
+
+
+def _widen_to_stations(start: str, end: str | None) -> tuple[str, str | None]:
+    if "/" in start:
+        start = start.partition("/")[0] + "/"
+    if end is not None and "/" in end:
+        end = end.partition("/")[0] + "0"
+    return start, end
+
+
+def _split_interval(
+    start: str, end: str | None, stations: Sequence[str]
+) -> Iterator[tuple[str, str | None, list[str]]]:
+    """Yields the parts of an interval, each with as many of its ``stations`` as a URL can hold."""
+    group: list[str] = []
+    query_bytes = 0
+    for station in stations:
+        if f"{station}/" < start or (end is not None and f"{station}/" >= end):
+            continue
+        if query_bytes >= _MAX_STATION_QUERY_BYTES:
+            yield f"{group[0]}/", f"{group[-1]}0", group
+            group, query_bytes = [], 0
+        group.append(station)
+        query_bytes += len(urlencode({"station": station})) + 1
+    if group:
+        yield f"{group[0]}/", f"{group[-1]}0", group
 
 
 def find_interval(start: str | None, end: str | None, prefix: str | None) -> tuple[str, str | None]:

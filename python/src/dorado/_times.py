@@ -26,35 +26,45 @@ _MAX_CLOCK_SKEW = timedelta(minutes=1)
 _DURATION_TERM = r"(\d+(?:\.\d+)?) *([A-Za-z]+) *"
 
 
-def find_station_interval(
-    station: str, last: Duration | None, since: Time | None, until: Time | None
-) -> tuple[str, str | None]:
-    """Returns the keys of ``station`` from ``since``, or ``last`` ago, to before ``until``."""
+def check_station(station: str) -> None:
     if not isinstance(station, str):
         raise TypeError(f"station is {station!r}, expected a str")
     if not station or "/" in station:
         raise ValueError(f"station is {station!r}, expected a non-empty name without '/'")
+
+
+def format_period(
+    last: Duration | None, since: Time | None, until: Time | None
+) -> tuple[str | None, str | None]:
+    """Returns the period from ``since``, or ``last`` ago, to before ``until``, as keys spell it."""
     if last is not None:
         if since is not None:
             raise ValueError("last and since are mutually exclusive")
         now = datetime.now(UTC)
         since = now - min(_parse_duration(last), now - datetime.min.replace(tzinfo=UTC))
         until = now + _MAX_CLOCK_SKEW if until is None else until
-    start = None if since is None else _format_bound(station, _parse_time("since", since))
-    end = None if until is None else _format_bound(station, _parse_time("until", until))
+    start = None if since is None else _format_bound(_parse_time("since", since))
+    end = None if until is None else _format_bound(_parse_time("until", until))
     if start and end and start > end:
         raise ValueError(f"the period starts at {since}, which is after until={until}")
-    if start or end:
+    return start, end
+
+
+def find_station_interval(
+    station: str, since: str | None, until: str | None
+) -> tuple[str, str | None]:
+    """Returns the keys of ``station`` in a result of :func:`format_period`."""
+    if since or until:
         # A time starts with a digit, so these bounds exclude keys such as `8812/notes`.
-        return start or f"{station}/0", end or f"{station}/:"
+        return f"{station}/{since or '0'}", f"{station}/{until or ':'}"
     return find_interval(None, None, f"{station}/")
 
 
-def _format_bound(station: str, bound: datetime) -> str:
+def _format_bound(bound: datetime) -> str:
     """Keys have whole milliseconds, so a bound between two is rounded up."""
     bound += timedelta(microseconds=int(getattr(bound, "nanosecond", 0) > 0))
     bound += timedelta(microseconds=-bound.microsecond % 1000)
-    return f"{station}/{bound.replace(tzinfo=None).isoformat(timespec='milliseconds')}Z"
+    return f"{bound.replace(tzinfo=None).isoformat(timespec='milliseconds')}Z"
 
 
 def _parse_duration(last: Duration) -> timedelta:

@@ -95,7 +95,7 @@ class Transport:
         """Yields a response with status 200. Parameters whose value is None are omitted."""
         query = {name: value for name, value in (parameters or {}).items() if value is not None}
         query["timeout_ms"] = round(self._timeout * 1000)
-        target = f"{path}?{urlencode(query)}"
+        target = f"{path}?{urlencode(query, doseq=True)}"
         deadline = time.monotonic() + _BACKLOG_TIMEOUT_SECONDS
         with ExitStack() as stack:
             while True:

@@ -10,6 +10,7 @@ pub mod key_value;
 pub mod leave;
 pub mod network;
 pub mod overview;
+pub mod readings;
 pub mod retention;
 pub mod scan;
 pub mod stations;

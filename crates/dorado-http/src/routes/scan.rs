@@ -20,7 +20,7 @@ use dorado_node::{Node, Record, ScanEvent, ScanRequest, attach_guard};
 use futures::{Stream, StreamExt, stream};
 use hex_simd::{AsOut, AsciiCase};
 
-use self::columns::ColumnFormat;
+pub use self::columns::ColumnFormat;
 use crate::{
     openapi::ScanLine,
     request::{ApiRequest, ApiResult},
@@ -98,7 +98,7 @@ pub fn parse_bounds(request: &ApiRequest) -> KeyInterval {
     }
 }
 
-fn encode_events(
+pub fn encode_events(
     events: impl Stream<Item = ScanEvent>,
     format: StreamFormat,
     keys_only: bool,
@@ -200,10 +200,10 @@ fn convert_critical_path(path: CriticalPath) -> ScanTiming {
     }
 }
 
-fn encode_summary(summary: dorado_node::ScanSummary, format: StreamFormat) -> Bytes {
+pub fn convert_summary(summary: dorado_node::ScanSummary) -> ScanSummary {
     let complete = summary.missing.is_empty();
     let missing = summary.missing.into_iter().map(convert_missing_interval);
-    let summary = ScanSummary {
+    ScanSummary {
         complete,
         count: summary.record_count,
         missing: missing.collect(),
@@ -214,9 +214,12 @@ fn encode_summary(summary: dorado_node::ScanSummary, format: StreamFormat) -> By
         next_key: summary.next_key.as_ref().map(Key::to_string),
         cold_route: summary.had_cold_route,
         timing: Some(convert_critical_path(summary.critical_path)),
-    };
+    }
+}
+
+fn encode_summary(summary: dorado_node::ScanSummary, format: StreamFormat) -> Bytes {
     let mut chunk = Vec::new();
-    format.append_summary(&mut chunk, &summary);
+    format.append_summary(&mut chunk, &convert_summary(summary));
     chunk.into()
 }
 

@@ -12,6 +12,7 @@ mod origins;
 mod overload;
 mod preconditions;
 mod raw_http;
+mod readings;
 mod revocation;
 mod scan;
 mod stations;

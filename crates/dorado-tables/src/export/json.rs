@@ -12,7 +12,7 @@ impl BlockWriter for JsonLinesWriter {
     const KEEPS_DIGITS: bool = true;
 
     fn encode_block<'a>(rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<Vec<u8>> {
-        let mut text = Vec::with_capacity(Self::BLOCK_ROW_COUNT * 320);
+        let mut text = Vec::with_capacity(rows.size_hint().0 * 320);
         for Row { key, fields, json_members, .. } in rows {
             text.extend_from_slice(b"{\"station\":");
             serde_json::to_writer(&mut text, &key.map(|key| key.station))?;

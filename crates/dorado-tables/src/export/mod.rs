@@ -4,11 +4,13 @@
 //! encode blocks of rows, each with the columns that it has, into a temporary file. At the end a
 //! block that has all the columns is copied as it is, and only the others are encoded again.
 
+mod arrow;
 mod columns;
 mod json;
 mod parquet;
 mod row;
 mod text;
+mod typed_columns;
 mod workers;
 
 use std::io::Write;
@@ -18,6 +20,7 @@ use dorado_readings::Decoder;
 
 pub use self::text::escape_for_terminal;
 use self::{
+    arrow::ArrowWriter,
     json::JsonLinesWriter,
     parquet::ParquetWriter,
     row::Row,
@@ -41,6 +44,8 @@ pub enum ExportFormat {
     Csv,
     /// Parquet with Snappy compression.
     Parquet,
+    /// The streaming format of Arrow IPC.
+    Arrow,
 }
 
 /// The rows of a finished export that are not readings.
@@ -77,8 +82,27 @@ pub fn create_exporter<'a>(
         ExportFormat::Table => Pipeline::start(TextWriter::<Aligned>::new(), output),
         ExportFormat::JsonLines => Pipeline::start(JsonLinesWriter, output),
         ExportFormat::Csv => Pipeline::start(TextWriter::<Csv>::new(), output),
+        ExportFormat::Arrow => Pipeline::start(ArrowWriter::new(), output),
         ExportFormat::Parquet => Pipeline::start(ParquetWriter::new(), output),
     }
+}
+
+/// Returns one line of JSON for each of `records`, which are keys and values.
+pub fn encode_json_lines(records: &[(String, Bytes)]) -> Vec<u8> {
+    let (text, _) =
+        encode_records::<JsonLinesWriter>(records).expect("a row serializes into a Vec");
+    text
+}
+
+fn encode_records<W: BlockWriter>(
+    records: &[(String, Bytes)],
+) -> anyhow::Result<(W::Block, OtherValues)> {
+    let mut decoder = Decoder::default();
+    let mut other_values = OtherValues::default();
+    let rows = records.iter().map(|(key, value)| {
+        Row::decode(key, value, &mut decoder, &mut other_values, W::KEEPS_DIGITS)
+    });
+    Ok((W::encode_block(rows)?, other_values))
 }
 
 /// The steps of one format.
@@ -116,13 +140,7 @@ impl<'a, W: BlockWriter + 'a> Pipeline<'a, W> {
     fn submit_block(&mut self) -> anyhow::Result<()> {
         let records = std::mem::take(&mut self.records);
         self.record_bytes = 0;
-        let oldest = self.workers.submit_job(move || {
-            let (mut decoder, mut other_values) = (Decoder::default(), OtherValues::default());
-            let rows = records.iter().map(|(key, value)| {
-                Row::decode(key, value, &mut decoder, &mut other_values, W::KEEPS_DIGITS)
-            });
-            Ok((W::encode_block(rows)?, other_values))
-        });
+        let oldest = self.workers.submit_job(move || encode_records::<W>(&records));
         oldest.map_or(Ok(()), |result| self.add_block(result?))
     }
 

@@ -2,52 +2,65 @@
 
 use std::time::Duration;
 
-use dorado_client::{ScanParameters, Timestamp, format_reading_key};
-use dorado_readings::{check_station, time::TimeOptions};
+use dorado_client::{ScanParameters, Timestamp};
+use dorado_readings::{check_station, query::Period, time::TimeOptions};
 
 use crate::create_usage_error;
-
-/// How far `--last` reaches past the current time, as a station's clock may be ahead of this one.
-const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
 
 /// The flags that select an interval of keys.
 #[derive(Clone, Debug, clap::Args)]
 pub struct ScanBounds {
     /// Inclusive lower bound
-    #[arg(long, value_name = "KEY")]
+    #[arg(long, value_name = "KEY", conflicts_with_all = ["last", "since"])]
     start: Option<String>,
     /// Exclusive lower bound. It takes a `next_key` from which a shell has removed the final NUL
     #[arg(long, value_name = "KEY", conflicts_with = "start")]
     #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
     after: Option<String>,
     /// Exclusive upper bound
-    #[arg(long, value_name = "KEY")]
+    #[arg(long, value_name = "KEY", conflicts_with = "until")]
     end: Option<String>,
     /// Only keys with this prefix
-    #[arg(long)]
+    #[arg(long, conflicts_with_all = ["last", "since", "until"])]
     prefix: Option<String>,
     /// Only the readings of this station
     #[arg(long, conflicts_with = "prefix", value_parser = parse_station)]
     station: Option<String>,
+    #[command(flatten)]
+    period: PeriodFlags,
+}
+
+/// The flags that select a period.
+#[derive(Clone, Debug, clap::Args)]
+pub struct PeriodFlags {
     /// Only readings from this long ago until now, such as 30d or 12h
-    #[arg(long, value_name = "DURATION")]
-    #[arg(conflicts_with_all = ["start", "prefix"], value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     last: Option<Duration>,
     /// Only readings at this time and later, such as 2027-01-07 or
     /// 2027-01-07T15:00+01:00. Without an offset it is UTC
-    #[arg(long, value_name = "TIME")]
-    #[arg(conflicts_with_all = ["start", "prefix", "last"], value_parser = parse_time)]
+    #[arg(long, value_name = "TIME", conflicts_with = "last", value_parser = parse_time)]
     since: Option<Timestamp>,
     /// Only readings before this time
-    #[arg(long, visible_alias = "before", value_name = "TIME")]
-    #[arg(conflicts_with_all = ["end", "prefix"], value_parser = parse_time)]
+    #[arg(long, visible_alias = "before", value_name = "TIME", value_parser = parse_time)]
     until: Option<Timestamp>,
 }
 
+impl PeriodFlags {
+    pub fn create_period(&self, now: Timestamp) -> anyhow::Result<Period> {
+        Period::new(self.last, self.since, self.until, now).map_err(create_usage_error)
+    }
+}
+
 impl ScanBounds {
+    /// Returns the selected period, which has no bounds without flags.
+    pub fn create_period(&self, now: Timestamp) -> anyhow::Result<Period> {
+        self.period.create_period(now)
+    }
+
     /// Returns true if the flags select by time.
     pub fn has_period(&self) -> bool {
-        self.last.is_some() || self.since.is_some() || self.until.is_some()
+        let PeriodFlags { last, since, until } = self.period;
+        last.is_some() || since.is_some() || until.is_some()
     }
 
     /// Returns true if the flags select a period of every station, which is not one interval.
@@ -75,14 +88,9 @@ impl ScanBounds {
                 "--after, --start or --end with a time requires --station",
             ));
         }
-        if let Some((since, until)) = self.find_start_time(now).zip(self.until)
-            && since > until
-        {
-            let message = format!("the period starts at {since}, which is after --until {until}");
-            return Err(create_usage_error(message));
-        }
+        let period = self.create_period(now)?;
         let mut parameters = match &self.station {
-            Some(station) => self.create_station_parameters(station, now),
+            Some(station) => self.create_station_parameters(station, period),
             None => ScanParameters {
                 start: self.start.clone(),
                 end: self.end.clone(),
@@ -94,26 +102,13 @@ impl ScanBounds {
         Ok(parameters)
     }
 
-    fn find_start_time(&self, now: Timestamp) -> Option<Timestamp> {
-        self.since.or(self.last.map(|duration| now.checked_sub(duration).unwrap_or(Timestamp::MIN)))
-    }
-
-    fn find_end_time(&self, now: Timestamp) -> Option<Timestamp> {
-        self.until.or(self.last.map(|_| now + MAX_CLOCK_SKEW))
-    }
-
     /// Returns the parameters of a forward scan of the period of `station`.
-    pub fn create_station_parameters(&self, station: &str, now: Timestamp) -> ScanParameters {
+    pub fn create_station_parameters(&self, station: &str, period: Period) -> ScanParameters {
         let (mut start, mut end) = (self.start.clone(), self.end.clone());
         if self.has_period() {
-            // A time starts with a digit, so these bounds exclude keys such as `8812/notes`.
-            let format_bound = |time: Option<Timestamp>, default| {
-                time.map_or(format!("{station}/{default}"), |time| {
-                    format_reading_key(station, time)
-                })
-            };
-            start.get_or_insert_with(|| format_bound(self.find_start_time(now), '0'));
-            end.get_or_insert_with(|| format_bound(self.find_end_time(now), ':'));
+            let [period_start, period_end] = period.format_bounds(station);
+            start.get_or_insert(period_start);
+            end.get_or_insert(period_end);
         }
         ScanParameters { start, end, ..ScanParameters::from_station(station, None) }
     }
@@ -124,11 +119,8 @@ pub fn parse_station(station: &str) -> anyhow::Result<String> {
     Ok(check_station(station).map(|()| station.to_owned())?)
 }
 
-/// Keys have whole milliseconds, so a bound between two is rounded up.
 fn parse_time(text: &str) -> Result<Timestamp, String> {
-    let rounding = jiff::TimestampRound::new().smallest(jiff::Unit::Millisecond);
     (TimeOptions::from_utc().parse_time(text))
-        .map(|time| time.round(rounding.mode(jiff::RoundMode::Ceil)).unwrap_or(time))
         .map_err(|error| format!("it {error}; expected a time such as 2027-01-07T15:00:00Z"))
 }
 

@@ -7,6 +7,7 @@ mod delete_range;
 mod import;
 mod output;
 mod precondition;
+mod readings;
 mod retry;
 mod scan;
 mod selection;
@@ -69,6 +70,8 @@ pub enum ClientCommand {
     DeleteRange(delete_range::DeleteRangeArguments),
     /// Print or export keys and values in key order, and exit with 4 if some may be missing
     Scan(scan::ScanArguments),
+    /// Print or export readings of several stations, their latest ones, or hourly or daily statistics
+    Readings(readings::ReadingsArguments),
     /// List the stations, with the times of their first and last readings
     Stations(stations::StationsArguments),
     /// Store the readings in CSV, JSON Lines or Parquet files. Run it again to resume
@@ -135,6 +138,7 @@ pub async fn run_client_command(command: ClientCommand) -> anyhow::Result<ExitCo
             clap_complete::generate(shell, &mut crate::Arguments::command(), "dorado", &mut script);
             write_output(&script).map(|_| ExitCode::SUCCESS)
         }
+        ClientCommand::Readings(arguments) => readings::run_readings(arguments).await,
         ClientCommand::Scan(arguments) => scan::run_scan(arguments).await,
         ClientCommand::Locate(KeyRequest { key, target }) => {
             print_json(&target.connect().await?.locate(&key).await?)

@@ -9,7 +9,8 @@ use std::{
 
 use clap::ValueEnum;
 use dorado_client::{
-    ClientError, ClosedLoss, MissingInterval, ScanParameters, ScanRecord, ScanSummary, Timestamp,
+    Client, ClientError, ClosedLoss, MissingInterval, ScanParameters, ScanRecord, ScanSummary,
+    Timestamp,
     codec::{RecordView, StreamFormat},
 };
 use dorado_tables::export::{ExportFormat, OtherValues, create_exporter};
@@ -40,7 +41,14 @@ pub struct ScanArguments {
     /// Read no values
     #[arg(long, alias = "keys_only")]
     keys_only: bool,
-    /// [default: the extension of --output, or else raw]
+    #[command(flatten)]
+    output: OutputFlags,
+}
+
+/// Where records come from, and where and how they are written.
+#[derive(Debug, clap::Args)]
+pub struct OutputFlags {
+    /// [default: the extension of --output, or else raw for `scan` and table for `readings`]
     #[arg(long)]
     format: Option<Format>,
     /// Write to FILE, which appears only if the scan is complete
@@ -54,7 +62,7 @@ pub struct ScanArguments {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-enum Format {
+pub enum Format {
     /// The JSON lines of the HTTP API, with values in base64 and a summary
     Raw,
     /// Readings in aligned columns
@@ -68,20 +76,24 @@ enum Format {
     Parquet,
 }
 
-impl ScanArguments {
+impl OutputFlags {
     /// Returns the format of the table, or `None` for the lines of the API.
-    fn select_format(&self) -> anyhow::Result<Option<ExportFormat>> {
+    fn select_format(
+        &self,
+        default_format: Format,
+        keys_only: bool,
+    ) -> anyhow::Result<Option<ExportFormat>> {
         let extension = self.output.as_ref().and_then(|path| path.extension()?.to_str());
         let format = match (self.format, extension) {
             (Some(format), _) => format,
-            (None, None) => Format::Raw,
+            (None, None) => default_format,
             (None, Some(extension)) => Format::from_str(extension, true).map_err(|_| {
                 create_usage_error(format!(
                     "no format has the extension {extension:?}: set --format"
                 ))
             })?,
         };
-        if self.keys_only && format != Format::Raw {
+        if keys_only && format != Format::Raw {
             return Err(create_usage_error("--keys-only requires --format raw"));
         }
         if format == Format::Parquet && self.output.is_none() && std::io::stdout().is_terminal() {
@@ -102,10 +114,29 @@ type Outcome = Result<ScanSummary, ClientError>;
 
 /// Writes the scan to its output.
 pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<ExitCode> {
-    let format = arguments.select_format()?;
+    let ScanArguments { limit, reverse, keys_only, .. } = arguments;
+    let now = Timestamp::now();
+    let parameters =
+        ScanParameters { limit, reverse, keys_only, ..arguments.bounds.create_parameters(now)? };
+    let selection = Selection::new(&arguments.bounds, parameters, now)?;
+    let start_scan = async |client| selection.start_scan(client).await;
+    export_records(&arguments.output, Format::Raw, keys_only, start_scan).await
+}
+
+/// Writes the records of `start_scan` to the output that `arguments` select.
+pub async fn export_records(
+    arguments: &OutputFlags,
+    default_format: Format,
+    keys_only: bool,
+    start_scan: impl AsyncFnOnce(Client) -> Result<SelectedScan, ClientError>,
+) -> anyhow::Result<ExitCode> {
+    let format = arguments.select_format(default_format, keys_only)?;
     let output = Output::open(arguments.output.as_deref())?;
     let is_stream = output.is_stream();
-    let export = export_scan(&arguments, format, output);
+    let export = async {
+        let scan = start_scan(arguments.target.connect().await?).await?;
+        export_scan(scan, arguments, format, keys_only, output).await
+    };
     match is_stream {
         true => export.await,
         // A signal drops the export, which removes its temporary file.
@@ -122,16 +153,12 @@ fn handle_output_error(error: anyhow::Error) -> anyhow::Result<ExitCode> {
 }
 
 async fn export_scan(
-    arguments: &ScanArguments,
+    scan: SelectedScan,
+    arguments: &OutputFlags,
     format: Option<ExportFormat>,
+    keys_only: bool,
     mut output: Output,
 ) -> anyhow::Result<ExitCode> {
-    let ScanArguments { limit, reverse, keys_only, .. } = *arguments;
-    let now = Timestamp::now();
-    let parameters =
-        ScanParameters { limit, reverse, keys_only, ..arguments.bounds.create_parameters(now)? };
-    let selection = Selection::new(&arguments.bounds, parameters, now)?;
-    let scan = selection.start_scan(arguments.target.connect().await?).await?;
     let outcome = match format {
         None => write_raw_lines(scan, keys_only, &mut output).await,
         Some(format) => write_table(scan, format, arguments.allow_incomplete, &mut output).await,

@@ -3,7 +3,7 @@
 use dorado_client::{
     Client, ClientError, ClosedLoss, Scan, ScanParameters, ScanRecord, ScanSummary, Timestamp,
 };
-use dorado_readings::split_reading_key;
+use dorado_readings::{query::Period, split_reading_key};
 use futures::{StreamExt, stream};
 use tokio::{sync::mpsc, task::JoinHandle};
 
@@ -20,8 +20,8 @@ const CHANNEL_RECORD_COUNT: usize = 64;
 pub struct Selection {
     /// The scan of one interval. For a period of every station it has no bounds.
     pub parameters: ScanParameters,
-    /// The flags and the current time, for a period of every station.
-    period: Option<(ScanBounds, Timestamp)>,
+    /// The flags and their period, for a period of every station.
+    period: Option<(ScanBounds, Period)>,
 }
 
 impl Selection {
@@ -30,26 +30,22 @@ impl Selection {
         parameters: ScanParameters,
         now: Timestamp,
     ) -> anyhow::Result<Selection> {
-        let period = bounds.spans_stations().then(|| (bounds.clone(), now));
+        let period =
+            Some((bounds.clone(), bounds.create_period(now)?)).filter(|_| bounds.spans_stations());
         if period.is_some() && (parameters.limit.is_some() || parameters.reverse) {
             return Err(create_usage_error("--limit or --reverse with a time requires --station"));
         }
         Ok(Selection { parameters, period })
     }
 
-    /// A connection that fails before the response headers gives a scan that is incomplete.
     pub async fn start_scan(&self, client: Client) -> Result<SelectedScan, ClientError> {
-        let Some((bounds, now)) = self.period.clone() else {
-            return match client.scan(&self.parameters).await {
-                Ok(scan) => Ok(SelectedScan::Interval(Box::new(scan))),
-                Err(error) if is_connection_error(&error) => Ok(SelectedScan::Interrupted(error)),
-                Err(error) => Err(error),
-            };
+        let Some((bounds, period)) = self.period.clone() else {
+            return SelectedScan::from_response(client.scan(&self.parameters).await);
         };
         let keys_only = self.parameters.keys_only;
         let create_parameters = move |station: &str| ScanParameters {
             keys_only,
-            ..bounds.create_station_parameters(station, now)
+            ..bounds.create_station_parameters(station, period)
         };
         let (sender, records) = mpsc::channel(CHANNEL_RECORD_COUNT);
         let task = tokio::spawn(scan_stations(client, create_parameters, sender));
@@ -74,6 +70,15 @@ pub enum SelectedScan {
 }
 
 impl SelectedScan {
+    /// A connection that has failed before the response headers gives a scan that is incomplete.
+    pub fn from_response(result: Result<Scan, ClientError>) -> Result<SelectedScan, ClientError> {
+        match result {
+            Ok(scan) => Ok(SelectedScan::Interval(Box::new(scan))),
+            Err(error) if is_connection_error(&error) => Ok(SelectedScan::Interrupted(error)),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Returns `None` after the last record.
     pub async fn read_record(&mut self) -> Result<Option<ScanRecord>, ClientError> {
         match self {

@@ -189,3 +189,36 @@ async fn completions_know_the_commands_and_their_flags() {
     let script = Sandbox::new().run_dorado("completions bash").await.assert_success();
     assert!(script.contains("delete-range") && script.contains("--time-zone"));
 }
+
+#[tokio::test]
+async fn statistics_and_latest_readings_omit_rows_that_depend_on_an_unavailable_key() {
+    let cluster = Cluster::start(14, "").await;
+    let text = "station,time,tempf\na,2020-01-01T10:00Z,32\na,2020-01-01T11:00Z,50\n\
+                a,2020-01-02T10:00Z,68\nb,2020-01-02T09:00Z,41\n";
+    fs::write(cluster.get_path("in.csv"), text).unwrap();
+    cluster.run_dorado("import in.csv").await.assert_success();
+    let run_question = async |flags: &str, exit_code: i32| {
+        let command = format!("readings --units metric --format csv --allow-incomplete {flags}");
+        cluster.run_dorado(&command).await.assert_exit(exit_code, "")
+    };
+    let means = "--field temperature --aggregate mean --every day";
+    let header = "station,time,reading_count,temperature_mean[degC]\n";
+    let rows = [
+        "a,2020-01-01T00:00:00.000Z,2,5\n",
+        "a,2020-01-02T00:00:00.000Z,1,20\n",
+        "b,2020-01-02T00:00:00.000Z,1,5\n",
+    ];
+    assert_eq!(run_question(means, 0).await, header.to_owned() + &rows.concat());
+
+    let key = "a/2020-01-02T11:00:00.000Z";
+    let value = generate_records("a", 1, 100_000).into_values().next().unwrap();
+    cluster.write_all_fragments(0, &Records::from([(key.to_owned(), value.clone())])).await;
+    for (fragment_index, &holder) in cluster.find_holders(key).await[..5].iter().enumerate() {
+        corrupt_fragment(&cluster.get_peer(holder).data_dir, &value, fragment_index);
+    }
+    assert_eq!(run_question(means, 4).await, [header, rows[0], rows[2]].concat());
+    let expected = "station,time,temperature[degC]\nb,2020-01-02T09:00:00.000Z,5\n";
+    assert_eq!(run_question("--latest", 4).await, expected);
+    assert_eq!(run_question("--latest --station b", 0).await, expected);
+    cluster.run_dorado("readings --aggregate mean").await.assert_exit(2, "--every");
+}

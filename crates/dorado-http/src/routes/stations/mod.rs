@@ -53,24 +53,17 @@ pub async fn handle_stations(node: Node, request: ApiRequest) -> ApiResult {
     let limit = request.query.parse_integer("limit", 1..=MAX_LIMIT)?.unwrap_or(DEFAULT_LIMIT);
     let start = request.query.get_text("start").unwrap_or_default().into();
     let account = request.body.get_account().clone();
-    let charge = account.reserve_bytes(SCAN_BYTES + limit as usize * STATION_BYTES).await;
-    let lister = &Lister {
-        node,
-        timeout: request.timeout,
-        has_timed_out: false.into(),
-        closed_losses: Mutex::default(),
-    };
-    let scan_keys = |interval, key_count| lister.scan_keys(interval, Direction::Forward, key_count);
+    let charge = account.reserve_bytes(compute_page_bytes(limit as usize)).await;
+    let lister = &Lister::new(node, request.timeout);
     let FoundStations { first_keys, mut missing, next_key } =
-        find_stations(start, limit as usize, scan_keys).await;
+        lister.find_stations(start, limit as usize).await;
     let (stations, station_gaps): (Vec<_>, Vec<_>) = stream::iter(first_keys)
         .map(|first_key| lister.describe_station(first_key))
         .buffered(CONCURRENT_SCAN_COUNT)
         .unzip()
         .await;
     missing.extend(station_gaps.into_iter().flatten());
-    let mut closed_losses = std::mem::take(&mut *lister.closed_losses.lock());
-    unite_losses(&mut closed_losses);
+    let closed_losses = lister.take_closed_losses();
     let page = StationPage {
         stations,
         complete: missing.is_empty(),
@@ -81,7 +74,13 @@ pub async fn handle_stations(node: Node, request: ApiRequest) -> ApiResult {
     Ok((Extension(Arc::new(charge)), Json(page)).into_response())
 }
 
-struct Lister {
+/// Returns the memory for listing a page of `station_count` stations.
+pub fn compute_page_bytes(station_count: usize) -> usize {
+    SCAN_BYTES + station_count * STATION_BYTES
+}
+
+/// The scans of keys for one page of stations.
+pub struct Lister {
     node: Node,
     timeout: Duration,
     has_timed_out: AtomicBool,
@@ -89,6 +88,23 @@ struct Lister {
 }
 
 impl Lister {
+    pub fn new(node: Node, timeout: Duration) -> Lister {
+        Lister { node, timeout, has_timed_out: false.into(), closed_losses: Mutex::default() }
+    }
+
+    pub async fn find_stations(&self, start: Key, limit: usize) -> FoundStations {
+        let scan_keys =
+            |interval, key_count| self.scan_keys(interval, Direction::Forward, key_count);
+        find_stations(start, limit, scan_keys).await
+    }
+
+    /// Returns the closed losses that the scans have met.
+    pub fn take_closed_losses(&self) -> Vec<ClosedLoss> {
+        let mut closed_losses = std::mem::take(&mut *self.closed_losses.lock());
+        unite_losses(&mut closed_losses);
+        closed_losses
+    }
+
     async fn describe_station(&self, first_key: String) -> (Station, Vec<MissingInterval>) {
         let (name, _) = first_key.split_once('/').expect("the key of a station has `/`");
         // A time starts with a digit, and `:` follows the digits.

@@ -3,12 +3,10 @@
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use dorado_readings::Value;
-use jiff::Timestamp;
 use parquet::{
     basic::{Compression, LogicalType, Repetition, TimeUnit, Type as PhysicalType},
     column::writer::{ColumnCloseResult, get_column_writer, get_typed_column_writer},
-    data_type::{BoolType, ByteArray, ByteArrayType, DataType, DoubleType, Int64Type},
+    data_type::{BoolType, ByteArrayType, DataType, DoubleType, Int64Type},
     file::{
         metadata::ColumnChunkMetaData,
         properties::{EnabledStatistics, WriterProperties, WriterPropertiesPtr},
@@ -17,6 +15,8 @@ use parquet::{
     schema::types::{ColumnDescPtr, ColumnDescriptor, Type},
 };
 
+use crate::export::typed_columns::{ColumnBuilder, ColumnType};
+
 pub static PROPERTIES: LazyLock<WriterPropertiesPtr> = LazyLock::new(|| {
     let builder = (WriterProperties::builder().set_compression(Compression::SNAPPY))
         .set_statistics_enabled(EnabledStatistics::Chunk)
@@ -24,24 +24,7 @@ pub static PROPERTIES: LazyLock<WriterPropertiesPtr> = LazyLock::new(|| {
     Arc::new(builder.build())
 });
 
-/// The types of fields are first, in the order in which they claim the name of their field.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum ColumnType {
-    Number,
-    Boolean,
-    Text,
-    Time,
-}
-
 impl ColumnType {
-    pub fn from_value(value: &Value) -> ColumnType {
-        match value {
-            Value::Number(_) => ColumnType::Number,
-            Value::Boolean(_) => ColumnType::Boolean,
-            Value::Text(_) => ColumnType::Text,
-        }
-    }
-
     pub fn create_descriptor(self, name: &str) -> anyhow::Result<ColumnDescPtr> {
         let (physical_type, logical_type) = match self {
             ColumnType::Number => (PhysicalType::DOUBLE, None),
@@ -58,46 +41,7 @@ impl ColumnType {
     }
 }
 
-/// The values of one column of a block. Only the vector of its type has any.
-pub struct ColumnBuilder {
-    column_type: ColumnType,
-    /// For each row so far, 1 if it has a value, and 0 if it is null.
-    levels: Vec<i16>,
-    numbers: Vec<f64>,
-    flags: Vec<bool>,
-    texts: Vec<ByteArray>,
-    times: Vec<i64>,
-}
-
 impl ColumnBuilder {
-    pub fn new(column_type: ColumnType) -> ColumnBuilder {
-        let (levels, numbers, flags, texts, times) = Default::default();
-        ColumnBuilder { column_type, levels, numbers, flags, texts, times }
-    }
-
-    fn mark_present(&mut self, row_index: usize) {
-        self.levels.resize(row_index, 0);
-        self.levels.push(1);
-    }
-
-    pub fn add_time(&mut self, row_index: usize, time: Timestamp) {
-        self.mark_present(row_index);
-        self.times.push(time.as_millisecond());
-    }
-
-    /// Adds `value`, which has the type of the column.
-    pub fn add_value(&mut self, row_index: usize, value: &Value) {
-        self.mark_present(row_index);
-        match value {
-            Value::Number(number) => self.numbers.push(number.to_f64()),
-            Value::Boolean(flag) => self.flags.push(*flag),
-            Value::Text(text) => {
-                let repeated = self.texts.last().filter(|last| last.data() == text.as_bytes());
-                self.texts.push(repeated.cloned().unwrap_or_else(|| (&**text).into()));
-            }
-        }
-    }
-
     pub fn encode_chunk(mut self, row_count: usize) -> anyhow::Result<Chunk> {
         self.levels.resize(row_count, 0);
         match self.column_type {

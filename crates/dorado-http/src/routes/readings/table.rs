@@ -1,0 +1,126 @@
+//! The formats that have no room for a summary: CSV, Arrow and Parquet.
+//!
+//! They need their columns before their first row, so the whole table is built in memory. An
+//! incomplete answer is then an error, and `Content-Length` reveals a transfer that was cut off.
+
+use std::{
+    io::{self, Write},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use dorado_node::{MemoryAccount, MemoryCharge, ScanEvent, attach_guard};
+use dorado_tables::export::{ExportFormat, create_exporter};
+use flate2::{Compression, write::GzEncoder};
+use futures::{StreamExt, stream::BoxStream};
+
+use super::formats::split_record;
+use crate::error::{ApiError, ErrorCode};
+
+/// The limit of a table's rows, and that of its encoding. Their sum fits in one memory account.
+const MAX_TABLE_BYTES: usize = 32 << 20;
+
+type Row = (String, Bytes);
+
+/// Returns the table of `events`, which stays charged to `account` until it is dropped.
+pub async fn encode_table(
+    events: BoxStream<'static, ScanEvent>,
+    account: &Arc<MemoryAccount>,
+    format: ExportFormat,
+    keys_only: bool,
+    is_compressed: bool,
+) -> Result<Bytes, ApiError> {
+    let (rows, row_charge) = collect_rows(events, account, keys_only).await?;
+    let output_charge = account.charge_bytes(MAX_TABLE_BYTES).await;
+    // The task owns the charges, because it continues if the request is cancelled.
+    let export_rows = move || {
+        let _row_charge = row_charge;
+        let mut output = LimitedBuffer::default();
+        if is_compressed {
+            let mut encoder = GzEncoder::new(&mut output, Compression::fast());
+            write_rows(rows, format, &mut encoder)?;
+            encoder.finish().map_err(create_export_error)?;
+        } else {
+            write_rows(rows, format, &mut output)?;
+        }
+        output.bytes.shrink_to_fit();
+        Ok::<_, ApiError>((output.bytes, output_charge))
+    };
+    let (bytes, output_charge) =
+        tokio::task::spawn_blocking(export_rows).await.expect("an export does not panic")?;
+    drop(output_charge);
+    let charge = account.charge_bytes(bytes.len()).await;
+    Ok(attach_guard(bytes.into(), charge))
+}
+
+async fn collect_rows(
+    mut events: BoxStream<'static, ScanEvent>,
+    account: &Arc<MemoryAccount>,
+    keys_only: bool,
+) -> Result<(Vec<Row>, MemoryCharge), ApiError> {
+    let (mut rows, mut byte_count) = (Vec::new(), 0);
+    let mut charge = account.charge_bytes(0).await;
+    loop {
+        let records = match events.next().await.expect("an answer ends with its summary") {
+            ScanEvent::Records(records) => records,
+            ScanEvent::Summary(summary) => {
+                let Some(gap) = summary.missing.first() else { return Ok((rows, charge)) };
+                return Err(ErrorCode::Unavailable.with_message(format!(
+                    "cannot read {:?}: {}; format=json returns the other rows",
+                    gap.interval, gap.reason
+                )));
+            }
+        };
+        let row_lengths =
+            records.iter().map(|row| size_of::<Row>() + row.key.len() + row.value.len());
+        byte_count += row_lengths.sum::<usize>();
+        if byte_count > MAX_TABLE_BYTES {
+            return Err(ErrorCode::InvalidParameter.with_message(describe_size_limit()));
+        }
+        charge.grow_to(byte_count).await;
+        // A copy releases the page, and its charge.
+        let new_rows = records.into_iter().map(|record| split_record(record, keys_only));
+        rows.extend(new_rows.map(|(key, value)| (key, Bytes::copy_from_slice(&value))));
+    }
+}
+
+fn write_rows(
+    rows: Vec<Row>,
+    format: ExportFormat,
+    output: &mut (dyn Write + Send),
+) -> Result<(), ApiError> {
+    let mut exporter = create_exporter(format, output);
+    (rows.into_iter().try_for_each(|(key, value)| exporter.add_record(key, value)))
+        .and_then(|()| exporter.finish().map(drop))
+        .map_err(create_export_error)
+}
+
+fn create_export_error(error: impl std::fmt::Display) -> ApiError {
+    ErrorCode::InvalidParameter.with_message(format!("{error:#}"))
+}
+
+fn describe_size_limit() -> String {
+    format!(
+        "a table in CSV, Arrow or Parquet has at most {MAX_TABLE_BYTES} bytes: select fewer readings, or \
+         use format=json or `dorado readings --output FILE`"
+    )
+}
+
+/// Rows with different fields make a table far longer than its readings.
+#[derive(Default)]
+struct LimitedBuffer {
+    bytes: Vec<u8>,
+}
+
+impl Write for LimitedBuffer {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.bytes.len() + bytes.len() > MAX_TABLE_BYTES {
+            return Err(io::Error::other(describe_size_limit()));
+        }
+        self.bytes.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,68 @@
+//! `dorado readings`: a question about one, several or all stations, which the peer answers.
+
+use std::process::ExitCode;
+
+use dorado_client::{Client, ReadingsQuery, Timestamp};
+use dorado_readings::time::parse_time_zone;
+
+use super::{
+    bounds::{PeriodFlags, parse_station},
+    retry::retry_while_overloaded,
+    scan::{Format, OutputFlags, export_records},
+    selection::SelectedScan,
+};
+
+/// The arguments of `readings`.
+#[derive(Debug, clap::Args)]
+pub struct ReadingsArguments {
+    /// A station. Repeat it for several [default: all]
+    #[arg(long = "station", value_name = "STATION", value_parser = parse_station)]
+    stations: Vec<String>,
+    #[command(flatten)]
+    period: PeriodFlags,
+    /// Only each station's last reading of the period
+    #[arg(long, conflicts_with = "statistics")]
+    latest: bool,
+    /// Only these fields, by their stored or common names [default: all]
+    #[arg(long = "field", value_name = "NAME", value_delimiter = ',')]
+    fields: Vec<String>,
+    /// Convert to these units, and give the fields their common names
+    #[arg(long, value_parser = ["metric", "us"])]
+    units: Option<String>,
+    /// Return these statistics of each numeric field instead of the readings
+    #[arg(long = "aggregate", value_name = "STATISTIC", value_delimiter = ',', requires = "every")]
+    #[arg(value_parser = ["mean", "min", "max"])]
+    statistics: Vec<String>,
+    /// The period of one row of statistics
+    #[arg(long, value_parser = ["hour", "day"], requires = "statistics")]
+    every: Option<String>,
+    /// The zone in which hours and days begin, such as Europe/Berlin [default: UTC]
+    #[arg(long, value_name = "ZONE", requires = "statistics", allow_hyphen_values = true)]
+    #[arg(value_parser = |text: &str| parse_time_zone(text).map(|_| text.to_owned()))]
+    time_zone: Option<String>,
+    #[command(flatten)]
+    output: OutputFlags,
+}
+
+/// Writes the answer as a table.
+pub async fn run_readings(arguments: ReadingsArguments) -> anyhow::Result<ExitCode> {
+    let ReadingsArguments { stations, latest, fields, units, statistics, every, time_zone, .. } =
+        arguments;
+    let period = arguments.period.create_period(Timestamp::now())?;
+    let query = ReadingsQuery {
+        stations,
+        since: period.since,
+        until: period.until,
+        latest,
+        fields,
+        units,
+        statistics,
+        every,
+        time_zone,
+        keys_only: false,
+    };
+    let start_scan = async |client: Client| {
+        SelectedScan::from_response(retry_while_overloaded(|| client.query_readings(&query)).await)
+    };
+    export_records(&arguments.output, Format::Table, false, start_scan).await
+}
