@@ -33,6 +33,8 @@ They have no room for a summary, and need their columns before their first row.
 | Spool to a temporary file, and stream the result | Not built. It needs no small limit, but the file lies outside the storage limit. Also, HTTP/1.0 cannot tell a stream that was cut off from one that ended. |
 | Build the table in memory | Chosen. An incomplete answer is a 503, and the response has a `Content-Length`. |
 
+A closed loss and an expiry leave a scan complete, and are only named in its summary. The first version dropped that silently. It is now a 409, which a retry cannot cure, so `allow_losses` accepts it.
+
 The first version limited only the readings, to 32 MiB. Rows with different fields make CSV far longer than that, so the output has the limit too.
 
 Arrow shares the columns of Parquet. Its messages come from `polars-arrow-format`, which import already uses. The `arrow` crates were not tried: they would

@@ -174,3 +174,16 @@ async fn question_is_complete_within_a_small_memory_budget() {
         assert_eq!(fetch_rows(client, query).await.as_array().unwrap().len(), 40, "{query}");
     }
 }
+
+#[tokio::test]
+async fn table_that_overlaps_a_closed_loss_needs_consent() {
+    let cluster = start_with_readings().await;
+    let client = &cluster.get_client(0);
+    let closure = r#"{"start": "", "generation": 0, "unix_time_s": 9}"#;
+    let request_line = "POST /v1/admin/loss-closure?timeout_ms=60000";
+    assert_eq!(send_request(client, request_line, closure).await.status, 200);
+    let response = send_request(client, &format!("{TARGET}&format=csv"), "").await;
+    response.assert_error(409, "rejected", "allow_losses=true");
+    let request_line = format!("{TARGET}&format=csv&allow_losses=true");
+    assert_eq!(send_request(client, &request_line, "").await.status, 200);
+}

@@ -17,7 +17,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 
-use super::table::encode_table;
+use super::table::{collect_rows, encode_table};
 use crate::{
     error::ApiError,
     request::{ApiRequest, ApiResult},
@@ -51,7 +51,7 @@ const TABLE_FORMATS: [TableFormat; 3] = [
 #[derive(Clone, Copy)]
 pub enum Format {
     Json,
-    Table(TableFormat),
+    Table { table: TableFormat, allows_losses: bool },
     Frames,
     Columns(ColumnFormat),
 }
@@ -60,10 +60,10 @@ impl Format {
     fn get_media_type(self) -> &'static str {
         match self {
             Format::Json => "application/json",
-            Format::Table(TableFormat { export_format: ExportFormat::Csv, .. }) => {
+            Format::Table { table, .. } if table.export_format == ExportFormat::Csv => {
                 "text/csv; charset=utf-8"
             }
-            Format::Table(table) => table.media_type,
+            Format::Table { table, .. } => table.media_type,
             Format::Frames => StreamFormat::Frames.get_media_type(),
             Format::Columns(columns) => columns.get_media_type(),
         }
@@ -73,12 +73,13 @@ impl Format {
 pub fn select_format(request: &ApiRequest) -> Result<Format, ApiError> {
     let headers = &request.head.headers;
     let name = request.query.get_text("format");
+    let allows_losses = request.query.parse_flag("allow_losses")?;
     let is_selected = |table: &TableFormat| match name {
         Some(name) => name == table.name,
         None => is_accepted(headers, header::ACCEPT, table.media_type),
     };
     if let Some(table) = TABLE_FORMATS.into_iter().find(is_selected) {
-        return Ok(Format::Table(table));
+        return Ok(Format::Table { table, allows_losses });
     }
     Ok(match name {
         Some("json") => Format::Json,
@@ -115,8 +116,9 @@ pub async fn create_response(
     };
     let body = match format {
         Format::Json => stream_chunks(encode_json(events, keys_only)),
-        Format::Table(TableFormat { export_format, .. }) => {
-            encode_table(events, account, export_format, keys_only, is_compressed).await?.into()
+        Format::Table { table, allows_losses } => {
+            let rows = collect_rows(events, account, keys_only, allows_losses).await?;
+            encode_table(rows, account, table.export_format, is_compressed).await?.into()
         }
         Format::Frames => {
             stream_chunks(encode_events(events, StreamFormat::Frames, keys_only).boxed())

@@ -33,6 +33,7 @@ use crate::{
         ("every" = Option<String>, Query, description = "`hour` or `day`: the period of one row of statistics"),
         ("time_zone" = Option<String>, Query, description = "The zone in which those begin, by default UTC"),
         ("format" = Option<String>, Query, description = "`json`, `csv`, `arrow` or `parquet`, instead of the header `Accept`"),
+        ("allow_losses" = Option<bool>, Query, description = "Return CSV, Arrow or Parquet although a closed loss or the retention policy may have removed readings"),
         ("start" = Option<String>, Query, description = "Inclusive lower bound of the keys that are read"),
         ("end" = Option<String>, Query, description = "Exclusive upper bound of those keys"),
         ("keys_only" = Option<bool>, Query, description = "Read no values"),

@@ -102,6 +102,8 @@ impl StationReader<'_> {
             closed_losses.append(&mut summary.closed_losses);
             if let Some(latest) = &latest {
                 summary.missing.retain(|gap| gap.interval.ends_after(&latest.key));
+                // Readings expire oldest first.
+                summary.expired_before_s = None;
             }
             match (latest, summary.next_key.take()) {
                 _ if !summary.missing.is_empty() => {}

@@ -9,28 +9,29 @@ use std::{
 };
 
 use bytes::Bytes;
-use dorado_node::{MemoryAccount, MemoryCharge, ScanEvent, attach_guard};
+use dorado_node::{MemoryAccount, MemoryCharge, ScanEvent, ScanSummary, attach_guard};
 use dorado_tables::export::{ExportFormat, create_exporter};
 use flate2::{Compression, write::GzEncoder};
 use futures::{StreamExt, stream::BoxStream};
 
 use super::formats::split_record;
-use crate::error::{ApiError, ErrorCode};
+use crate::{
+    error::{ApiError, ErrorCode},
+    routes::scan::convert_summary,
+};
 
 /// The limit of a table's rows, and that of its encoding. Their sum fits in one memory account.
 const MAX_TABLE_BYTES: usize = 32 << 20;
 
 type Row = (String, Bytes);
 
-/// Returns the table of `events`, which stays charged to `account` until it is dropped.
+/// Returns the table of `rows`, which stays charged to `account` until it is dropped.
 pub async fn encode_table(
-    events: BoxStream<'static, ScanEvent>,
+    (rows, row_charge): (Vec<Row>, MemoryCharge),
     account: &Arc<MemoryAccount>,
     format: ExportFormat,
-    keys_only: bool,
     is_compressed: bool,
 ) -> Result<Bytes, ApiError> {
-    let (rows, row_charge) = collect_rows(events, account, keys_only).await?;
     let output_charge = account.charge_bytes(MAX_TABLE_BYTES).await;
     // The task owns the charges, because it continues if the request is cancelled.
     let export_rows = move || {
@@ -53,10 +54,11 @@ pub async fn encode_table(
     Ok(attach_guard(bytes.into(), charge))
 }
 
-async fn collect_rows(
+pub async fn collect_rows(
     mut events: BoxStream<'static, ScanEvent>,
     account: &Arc<MemoryAccount>,
     keys_only: bool,
+    allows_losses: bool,
 ) -> Result<(Vec<Row>, MemoryCharge), ApiError> {
     let (mut rows, mut byte_count) = (Vec::new(), 0);
     let mut charge = account.charge_bytes(0).await;
@@ -64,11 +66,7 @@ async fn collect_rows(
         let records = match events.next().await.expect("an answer ends with its summary") {
             ScanEvent::Records(records) => records,
             ScanEvent::Summary(summary) => {
-                let Some(gap) = summary.missing.first() else { return Ok((rows, charge)) };
-                return Err(ErrorCode::Unavailable.with_message(format!(
-                    "cannot read {:?}: {}; format=json returns the other rows",
-                    gap.interval, gap.reason
-                )));
+                return check_summary(summary, allows_losses).map(|()| (rows, charge));
             }
         };
         let row_lengths =
@@ -82,6 +80,28 @@ async fn collect_rows(
         let new_rows = records.into_iter().map(|record| split_record(record, keys_only));
         rows.extend(new_rows.map(|(key, value)| (key, Bytes::copy_from_slice(&value))));
     }
+}
+
+/// Fails if `summary` has something to report, for which a table has no room.
+fn check_summary(summary: ScanSummary, allows_losses: bool) -> Result<(), ApiError> {
+    if let Some(gap) = summary.missing.first() {
+        return Err(ErrorCode::Unavailable.with_message(format!(
+            "cannot read {:?}: {}; format=json returns the other rows",
+            gap.interval, gap.reason
+        )));
+    }
+    let summary = convert_summary(summary);
+    let cause = match (summary.closed_losses.first(), summary.expired_before) {
+        _ if allows_losses => return Ok(()),
+        (Some(loss), _) => {
+            format!("a loss that was closed at {} may have removed readings", loss.closed_at)
+        }
+        (None, Some(time)) => format!("readings before {time} may have expired"),
+        (None, None) => return Ok(()),
+    };
+    Err(ErrorCode::Rejected.with_message(format!(
+        "{cause}, and this format cannot say so: set allow_losses=true, or use format=json"
+    )))
 }
 
 fn write_rows(
