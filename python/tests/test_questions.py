@@ -39,7 +39,7 @@ def test_daily_means_of_all_stations_are_in_celsius(client, celsius):
     expected = celsius.groupby(["station", celsius["time"].dt.floor("D")])["temperature"].mean()
     assert list(zip(frame["station"], frame["time"], strict=True)) == list(expected.index)
     assert list(frame["temperature_mean"]) == pytest.approx(list(expected), abs=1e-6)
-    assert list(frame.columns) == ["station", "time", "reading_count", "temperature_mean"]
+    assert list(frame.columns) == ["station", "time", "reading_count", "temperature_mean[degC]"]
     assert frame.attrs["units"] == {"temperature_mean": "degC"}
 
 
@@ -101,8 +101,7 @@ def test_pandas_loads_an_answer_from_its_url(cluster, celsius, table_format):
     url = f"http://{cluster.peers[0]['api']}/v1/readings?{query}&timeout_ms=60000"
     read_table = pd.read_csv if table_format == "csv" else pd.read_parquet
     frame = read_table(url, storage_options={"Authorization": f"Bearer {cluster.token}"})
-    column = "temperature[degC]" if table_format == "csv" else "temperature"
-    assert list(frame[column]) == list(celsius["temperature"])
+    assert list(frame["temperature[degC]"]) == list(celsius["temperature"])
 
 
 def test_arrow_stream_equals_the_table_of_the_client(client, cluster):
@@ -118,7 +117,7 @@ def test_arrow_stream_equals_the_table_of_the_client(client, cluster):
         table = pa.ipc.open_stream(response.read()).read_all()
     table.validate(full=True)
     assert table.equals(client.readings_arrow("arrow"))
-    assert table.schema.metadata == {b"PANDAS_ATTRS": b'{"units":{"x":"mm"}}'}
+    assert table.schema.metadata == {b"PANDAS_ATTRS": b'{"units":{"x[mm]":"mm"}}'}
 
 
 @pytest.mark.parametrize("table_format", ["csv", "arrow"])
