@@ -39,4 +39,17 @@ A cancellation makes the range run Sync, and it then merges only with ranges of 
 
 `operator_mistakes::declaration_that_was_not_installed_is_cancelled_by_the_next_run` and
 `declaration_has_no_effect_if_its_holders_are_missing_or_its_range_has_recovered`. `loss_evidence::declaration_that_reached_no_holder_has_no_later_effect`.
-`declaration_that_reached_only_an_isolated_holder_has_no_later_effect` is expected to fail.
+`declaration_that_reached_only_an_isolated_holder_has_no_later_effect` was expected to fail until the next section.
+
+## Offers
+
+The claim that more confirmations do not help was wrong. It assumed that only the selected peer counts them. In uniform reliable broadcast every receiver
+relays and counts, so whoever learns the descriptor knows that a quorum is about to learn it without further help. An offer that fails is forgotten, and needs no stored state.
+
+| Choice | Why |
+| --- | --- |
+| A quorum of 8 | A quorum of q is postponed by isolating q holders, or by isolating a learner with 14 - q others. 8 gives 7, the maximum. It also leaves an acceptance with 9 survivors one to spare. |
+| The receiver calls the sender back | A paused receiver reads an offer after the range has recovered. Checking again that the range is lost would cost 14 surveys, and does not apply to acceptances. |
+| Only holders with a timely offer start empty | Otherwise a late generation gets 12 holders when the partition ends, and can acknowledge a write before the old holders have heard of it. |
+
+[What remains](indistinguishable-executions.md#a-declaration-that-is-interrupted) needs 7 isolated holders. The tests are in `generation_offers`.

@@ -72,3 +72,47 @@ choice for 3 to 5 silent holders as above.
 successors. **It is refuted** that the command must then proceed without `--force`. If fewer than 6 holders of the last known descriptor answer at its epoch, 9 others
 may have decided a later one, although they now refuse connections. The command can see that and require `--force`, which leaves the first
 case. The cost is that every loss of 9 or more holders needs the flag.
+
+The commands now do that. Three of the answers may come from old disks, so they require 6 synced holders or 9 stand-ins. A restored holder does not count, and
+neither does a search that finds no descriptor. `partitioned_peers_declare_no_loss_while_holders_that_joined_later_are_silent` passes too.
+
+## A declaration that is interrupted
+
+`declaration_that_reached_only_an_isolated_holder_has_no_later_effect`. **It is refuted** that two isolated peers must be able to postpone a
+declaration. With [offers](bug-failed-declaration-applies-later.md#offers), what remains depends on how many of the 14 new holders are cut off during the installation,
+while the stopped holders restart on the other side:
+
+| Cut off | Result |
+| --- | --- |
+| Up to 6 | The declaration takes effect within seconds or never. |
+| 7 or 8 | It may take effect when they return. It then acknowledges no write, so requests fail, but no answer is stale and nothing is lost. |
+| 9 or more | They can replace the others and acknowledge writes. This is execution B of `former_holders_that_restart_with_most_of_their_witnesses_cause_no_stale_read`. |
+
+*Only errors with 7 or 8.* A write needs 12 synced holders. A holder is synced only if it learned the descriptor during its offer, or has copied from 9 that are.
+If none on the connected side learned it in time, at most 8 are synced, for ever. The old holders archive their rows before they adopt it, and a second
+declaration and `close-loss` merge those. `declaration_that_eight_isolated_holders_have_learned_acknowledges_and_loses_no_write` shows both.
+
+*No rule avoids errors.* Divide the new holders into halves H and K, and cut a successful installation between them after its first i messages.
+The stopped holders restart on one side, and the other side may be destroyed. So a rule without errors must let either side decide alone: for the old generation if the cut came before the
+first message, and for the new one if it came after a write was acknowledged. One message changes the state of only one side, so there is an i at which, say,
+H decides for the new generation and K for the old one. Let the stopped holders restart with K, which then serves. If H serves too, one side's reads are stale.
+So H must refuse. It cannot tell that from the execution in which they restart with H, and K is destroyed, so there every request fails until an operator acts.
+A rule can only choose the execution that has the errors. **It holds**, as the impossibility of non-blocking atomic commit in a partition.
+
+- *Withdrawing a generation that has no write* when the partition ends would shorten the errors to the partition's duration. It needs a stored state in which the old
+  holders are blocked but keep their rows, and a second agreement among the new holders. It was not built.
+
+## Two declarations in the wrong order
+
+`generation_of_an_earlier_time_loses_no_write_although_the_peers_clocks_are_behind`. Two groups of peers, P and Q, each declare a range lost and write a key while the other
+is offline, from two copies of the network directory. P's clocks show t + 1 at its declaration, and Q's show t. In A the clocks are right, so Q was first. In B, P was first, and the clocks of Q and of
+its operator were behind. No message passes between the groups until both have written, and all clocks are right by then. So the disks, clocks and messages are equal from there on.
+In A, P's value is the latest and none of its holders is lost, so premise 3 requires it as the answer. In B that answer is stale. **It holds.**
+
+- *Requiring `--force`* now applies to the test's second declaration, because no holder answers. It does not apply if 6 holders of the generation before both
+  are in each group's view, and the operator's assertion is true in any case: the other group is not running.
+- *Naming the replaced generation in each declaration* would show that neither knew the other, in A and in B alike. Refusing both breaks premise 3 in A.
+- *A generation that is ahead of the peers' clocks* when the groups meet does not show B. In A, Q's clocks may have been set back after its declaration.
+- *The highest time that each peer has saved* helps only if most of Q ran with right clocks after P's declaration. It would also make one fast clock permanent.
+
+The write of the lower generation is not lost: `write_in_a_generation_of_an_earlier_time_stays_exportable`.

@@ -159,6 +159,8 @@ define_timing!(timeout =>
     large_group_timeout: timeout * 30,
     /// How long a write counts in the write window, so that a slow one does not block the others.
     write_window_lease: timeout / 3,
+    /// How long a peer offers a signed descriptor. It outlasts the calls that carry the offer.
+    offer_duration: timeout * 2,
     /// How often the closing of a loss asks whether the ranges have decided it.
     closure_poll_interval: timeout / 12,
     /// How often a peer tells the holders of a range that it has an archive of it.

@@ -18,12 +18,12 @@ use dorado_core::{
 };
 use dorado_net::Subject;
 use dorado_node::messages::{
-    CheckPeers, ConfirmCaching, DiscardArchivedRows, DiscardFragments, FetchCachedFragments,
-    FetchInterval, FetchSegments, FindArchives, FindUnlistedReplicas, InspectEntries,
-    ListAbsentAddresses, ListAbsentWitnesses, ListFormerHolders, ListFragments, ListHeldIntervals,
-    ListPageEnds, PeerRequest, PrepareKeys, ProbeTraffic, ReadArchives, ReadCutoffs, ReadVote,
-    RecallPosition, RegisterArchive, ReleaseWrites, Request, RequestAdmission, RequestClosure,
-    ShownPosition,
+    CheckOffer, CheckPeers, ConfirmCaching, DiscardArchivedRows, DiscardFragments,
+    FetchCachedFragments, FetchInterval, FetchSegments, FindArchives, FindUnlistedReplicas,
+    InspectEntries, ListAbsentAddresses, ListAbsentWitnesses, ListFormerHolders, ListFragments,
+    ListHeldIntervals, ListPageEnds, OfferGeneration, PeerRequest, PrepareKeys, ProbeTraffic,
+    ReadArchives, ReadCutoffs, ReadVote, RecallPosition, RegisterArchive, ReleaseWrites, Request,
+    RequestAdmission, RequestClosure, ShownPosition,
 };
 use dorado_node::{Node, ScanRequest, Write};
 use futures::{FutureExt, StreamExt};
@@ -115,7 +115,7 @@ pub async fn read_rows(node: &Node) {
 }
 
 /// Returns the requests that peers send only under more load or data than the recording has.
-fn build_heavy_load_requests() -> [PeerRequest; 20] {
+fn build_heavy_load_requests() -> [PeerRequest; 22] {
     let holder = Contact { id: PeerId::default(), address: ([127, 0, 0, 1], 1).into() };
     let writes = Rows(vec![("key".into(), WriteId(1))]);
     let query = PageQuery {
@@ -127,6 +127,7 @@ fn build_heavy_load_requests() -> [PeerRequest; 20] {
         byte_limit: 4096,
         reads_values: true,
     };
+    let first = Arc::new(dorado_core::Descriptor::new_first([(holder, Default::default()); _]));
     [
         ProbeTraffic { reservation: Some((Rectangle::default(), 1)) }.into(),
         FetchInterval { interval: KeyInterval::default(), byte_limit: 4096 }.into(),
@@ -141,6 +142,8 @@ fn build_heavy_load_requests() -> [PeerRequest; 20] {
         ListHeldIntervals(holder.id).into(),
         FindArchives { interval: KeyInterval::default(), descriptors: Vec::new() }.into(),
         RegisterArchive { contact: holder, interval: KeyInterval::default() }.into(),
+        OfferGeneration { descriptor: first.clone(), sender: holder }.into(),
+        CheckOffer(first.get_id()).into(),
         ReadArchives(KeyInterval::default()).into(),
         DiscardArchivedRows(Vec::new()).into(),
         ListAbsentWitnesses.into(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::{
     Descriptor, Rectangle,
-    quorum::{DATA_FRAGMENT_COUNT, PAXOS_QUORUM, SLOT_COUNT},
+    quorum::{DATA_FRAGMENT_COUNT, MAX_RESTORED_MEMBERS, PAXOS_QUORUM, SLOT_COUNT},
     region::Role,
     restore::{SurvivingHolder, select_required_sources},
     survey::{RangeHealth, Reports},
@@ -27,6 +27,8 @@ pub struct RangeState {
     pub surviving_holders: Vec<SurvivingHolder>,
     /// True if Sync waits for a holder that an acceptance has counted, and that did not answer.
     pub is_survivor_missing: bool,
+    /// True if so few holders are known to be at this epoch that peers with unknown names may serve a later one.
+    pub may_have_unknown_successor: bool,
     /// The conclusion from the answers.
     pub health: RangeHealth,
 }
@@ -35,11 +37,17 @@ impl RangeState {
     /// Returns the state of `rectangle` that the `reports` of the holders of `descriptor` show.
     pub fn new(rectangle: Rectangle, descriptor: Arc<Descriptor>, reports: &Reports) -> RangeState {
         let required_slots = select_required_sources(&descriptor, reports);
+        let synced_count = reports.get_slots_with_role(Role::Synced).len();
+        // A holder that has restarted may have an old disk, which has forgotten a successor.
+        let current_count = (reports.get_slots_with_role(Role::StandIn).len())
+            .saturating_sub(MAX_RESTORED_MEMBERS)
+            .max(synced_count);
         RangeState {
+            may_have_unknown_successor: current_count <= SLOT_COUNT - PAXOS_QUORUM,
             is_survivor_missing: !(required_slots - reports.select_slots(|_| true)).is_empty(),
             voter_count: reports.count_voters(),
             surviving_holders: reports.list_surviving_holders(&descriptor),
-            synced_count: reports.get_slots_with_role(Role::Synced).len(),
+            synced_count,
             complete_count: reports.count_assured_fragments(),
             health: reports.assess_health(),
             rectangle,
@@ -92,7 +100,7 @@ pub fn join_lost_ranges(ranges: impl IntoIterator<Item = RangeState>) -> Vec<Ran
         while let Some((index, joined)) = (groups.iter().enumerate())
             .find_map(|(index, group)| Some((index, group.join_keys(&range)?)))
         {
-            groups.remove(index);
+            range.may_have_unknown_successor |= groups.remove(index).may_have_unknown_successor;
             range.rectangle = joined;
         }
         groups.push(range);

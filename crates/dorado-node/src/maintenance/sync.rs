@@ -83,8 +83,11 @@ impl Maintenance {
     ) -> Result<(), SyncError> {
         // A generation starts empty, so its first holders have nothing to copy. That does not hold
         // for a process that has already left the range, and has forgotten its votes with it.
+        // One that has missed the offer needs sources too, because the old range may be serving again.
         let is_empty = task.route.descriptor.starts_empty()
-            && self.regions.get_highest_removed_epoch() < task.range.epoch;
+            && self.regions.get_highest_removed_epoch() < task.range.epoch
+            && (task.route.descriptor.get_generation() == 0
+                || self.ring.is_offer_confirmed(&task.range));
         // An empty range takes no permit: the lost ranges beside it may hold them all.
         let _permit = if is_empty { None } else { Some(self.sync_permits.acquire().await) };
         let reports = self.survey_survivors(task).await;

@@ -77,6 +77,11 @@ async fn dispatch_peer_request(peer: &Peer, request: PeerRequest) -> Outcome<Byt
         R::Gossip(body) => serve_now(body, |body| Ok(ring.handle_gossip(body))),
         R::Lookup(body) => serve_now(body, |body| Ok(ring.handle_lookup(body))),
         R::Publish(body) => serve_now(body, |body| Ok(ring.handle_publish(body))),
+        R::OfferGeneration(body) => {
+            let is_open = Box::pin(ring.handle_offer(&body)).await;
+            serve_now(body, |_| Ok(is_open))
+        }
+        R::CheckOffer(body) => serve_now(body, |body| Ok(ring.is_offer_open(&body.0))),
         R::RecallPosition(body) => serve_now(body, |body| Ok(ring.handle_recall_position(body))),
         R::ListFormerHolders(body) => {
             serve_now(body, |body| Ok(ring.handle_list_former_holders(body)))

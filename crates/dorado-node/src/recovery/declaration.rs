@@ -23,13 +23,13 @@ fn create_stale_listing_error() -> RequestError {
 }
 
 impl Recovery {
-    /// Returns the keys of the `lost` range together with those of a neighbour that it must be
+    /// Returns the `lost` range joined with a neighbour that it must be
     /// declared with. It skips the neighbours within `joined_keys`, which the caller has examined.
     async fn join_lost_neighbour(
         &self,
         lost: &RangeState,
         joined_keys: Option<&KeyInterval>,
-    ) -> Result<Option<Rectangle>, RequestError> {
+    ) -> Result<Option<RangeState>, RequestError> {
         let own = &lost.rectangle;
         let sibling = own
             .hashes
@@ -47,10 +47,10 @@ impl Recovery {
                 && neighbour.is_lost()
                 && lost.join_keys(&neighbour).is_some()
                 && let Some(parts) = self.confirm_single_range(&neighbour).await?
-                && let Some(joined) =
-                    (join_lost_ranges(parts).iter()).find_map(|part| lost.join_keys(part))
+                && let Some(part) = (join_lost_ranges(parts).into_iter())
+                    .find(|part| lost.join_keys(part).is_some())
             {
-                return Ok(Some(joined));
+                return Ok(join_lost_ranges([part, lost.clone()]).pop());
             }
         }
         Ok(None)
@@ -97,11 +97,16 @@ impl Recovery {
         joined_keys: Option<&KeyInterval>,
     ) -> Result<LossDeclaration, RequestError> {
         while let Some(joined) = self.join_lost_neighbour(&lost, joined_keys).await? {
-            lost.rectangle = joined;
+            lost = joined;
         }
+        // The command leaves a restorable range out.
+        let is_restorable = lost.is_restorable();
+        self.require_known_holders(
+            &lost.rectangle,
+            lost.may_have_unknown_successor && !is_restorable,
+        )?;
         let cutoffs = self.coordinator.collect_cutoffs(&lost, self.timeout).await?;
         let empty = self.declare_rectangle(lost.rectangle.clone(), cutoffs, generation).await?;
-        let is_restorable = lost.is_restorable();
         Ok(LossDeclaration { voter_count: lost.voter_count, is_restorable, ..empty })
     }
 
@@ -164,6 +169,7 @@ impl Recovery {
                 Err(reason) => {
                     let gap = (self.find_unknown_range(&key).await?)
                         .ok_or_else(|| RequestError::Unavailable(format!("{reason}: try again")))?;
+                    self.require_known_holders(&gap, true)?;
                     let generation = Generations::from_clocks(&self.ring, minimum_generation)
                         .await?
                         .take_next(None)?;
@@ -212,6 +218,7 @@ impl Recovery {
                 .push(self.create_declaration(lost, generation, Some(&listed_keys)).left_future());
         }
         for gap in gaps {
+            self.require_known_holders(&gap, true)?;
             let generation = generations.take_next(None)?;
             proposals
                 .push(self.declare_rectangle(gap, Cutoffs::default(), generation).right_future());

@@ -11,14 +11,13 @@ use dorado_core::{
     quorum::{SLOT_COUNT, STORE_QUORUM},
     region::Role,
 };
-use futures::future::select_ok;
 
 use super::Recovery;
 use crate::{
     RequestError,
     quorum::collect_reports,
-    ring::Route,
-    rpc::messages::{Probe, Publish, Survey},
+    ring::{OFFER_QUORUM, Route},
+    rpc::messages::{Probe, Survey},
 };
 
 const INSTALLATION_POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -61,34 +60,11 @@ impl Recovery {
         Ok(())
     }
 
-    /// Returns true if this peer knows `declared` or a newer descriptor.
-    fn knows_descriptor(&self, declared: &Descriptor) -> bool {
-        let directory = self.ring.get_directory();
-        !directory.list_newer(&declared.get_rectangle(), declared.epoch - 1).is_empty()
-    }
-
-    /// Sends `declared` to its other holders, and fails unless one confirms it. A peer that has been cut
-    /// off must not learn it, or it would spread it whenever it returned.
-    async fn send_to_other_holders(&self, declared: &Arc<Descriptor>) -> Result<(), RequestError> {
-        if declared.get_generation() == 0 || self.knows_descriptor(declared) {
-            return Ok(());
-        }
-        let others = declared.slots.iter().filter(|slot| slot.contact.id != self.ring.get_id());
-        let calls = others
-            .map(|slot| self.ring.send_control(slot.contact, Publish(vec![declared.clone()])));
-        match self.ring.runtime.run_with_timeout(self.timeout, select_ok(calls)).await {
-            Some(Ok(_)) => Ok(()),
-            _ => Err(RequestError::Unavailable(
-                "installation failed: no other holder confirmed the descriptor".into(),
-            )),
-        }
-    }
-
     /// Fails unless enough of the processes that `declared` names answer, or this peer already knows it
     /// or a newer descriptor.
     async fn require_running_holders(&self, declared: &Descriptor) -> Result<(), RequestError> {
         let ring = &self.ring;
-        if self.knows_descriptor(declared) {
+        if ring.knows_descriptor(declared) {
             return Ok(());
         }
         let calls = (declared.slots.iter())
@@ -126,15 +102,15 @@ impl Recovery {
         signature: &[u8],
     ) -> Result<(), RequestError> {
         let descriptor = Arc::new(self.verify_descriptor(encoded, signature)?);
-        let replaced = self.ring.get_directory().list_descriptors(
-            &descriptor.get_rectangle(),
-            Direction::Forward,
-            1,
-        );
         self.coordinator.send_policy_to_holders(&descriptor).await?;
-        self.send_to_other_holders(&descriptor).await?;
-        for slot in replaced.iter().flat_map(|replaced| &replaced.slots) {
-            drop(self.ring.send_control(slot.contact, Publish(vec![descriptor.clone()])));
+        if descriptor.get_generation() > 0 {
+            let open_count = self.ring.offer_generation(descriptor.clone()).await;
+            if !self.ring.knows_descriptor(&descriptor) {
+                return Err(RequestError::Unavailable(format!(
+                    "installation failed: {open_count} of {SLOT_COUNT} holders confirmed the descriptor, \
+                     {OFFER_QUORUM} required"
+                )));
+            }
         }
         self.ring.learn_descriptors(std::slice::from_ref(&descriptor));
         let route = Route::for_whole_range(descriptor);

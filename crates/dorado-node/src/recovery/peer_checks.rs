@@ -9,7 +9,12 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use dorado_core::{Contact, PeerId, peer_state::PeerState, recovery::AbsentPeers};
+use dorado_core::{
+    Contact, PeerId, Rectangle,
+    peer_state::PeerState,
+    quorum::{PAXOS_QUORUM, SLOT_COUNT},
+    recovery::AbsentPeers,
+};
 use dorado_runtime::Instant;
 use tokio::sync::Mutex;
 
@@ -152,6 +157,24 @@ impl Recovery {
         for queued in queued_contacts.iter().filter_map(Weak::upgrade) {
             contacts.extend(queued.iter().filter(|contact| ids.insert(contact.id)));
         }
+    }
+
+    /// Fails if the holders of `rectangle` may have handed it to peers that no reachable one knows, unless
+    /// the request is forced. A closed port shows that a holder has stopped, but not that it had no successor.
+    pub(super) fn require_known_holders(
+        &self,
+        rectangle: &Rectangle,
+        may_have_unknown_successor: bool,
+    ) -> Result<(), RequestError> {
+        if self.is_forced || !may_have_unknown_successor {
+            return Ok(());
+        }
+        Err(RequestError::Unavailable(format!(
+            "range {rectangle:?} may have moved to unknown peers, because fewer than {} of its last known \
+             holders answer with their current data: rule out a network partition, and pass --force \
+             (`force=true`) only if this peer reaches every running peer",
+            SLOT_COUNT - PAXOS_QUORUM + 1
+        )))
     }
 
     fn is_stopped(&self, state: PeerState) -> bool {

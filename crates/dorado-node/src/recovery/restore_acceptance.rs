@@ -42,6 +42,7 @@ impl Recovery {
         let mut generations = Generations::from_clocks(&self.ring, minimum_generation).await?;
         let mut declarations = Vec::new();
         for range in page.ranges {
+            self.require_known_holders(&range.rectangle, range.may_have_unknown_successor)?;
             let generation = generations.take_next(Some(&range.descriptor))?;
             let mut descriptor = create_acceptance(
                 &range.descriptor,

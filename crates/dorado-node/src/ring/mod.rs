@@ -18,6 +18,7 @@ mod hot_lookup;
 mod lookup;
 mod mean_load;
 mod membership;
+mod offers;
 mod outcomes;
 mod peer_check;
 mod retention;
@@ -33,6 +34,7 @@ pub use directory::Route;
 pub use former_holders::FORMER_HOLDERS_RECORD_NAME;
 pub use hot_lookup::Lookups;
 pub use membership::{REMEMBERED_PEER_COUNT, RING_RECORD_NAME, SavedState};
+pub use offers::OFFER_QUORUM;
 pub use outcomes::CONNECTION_ROUND_TRIPS;
 pub use retention::POLICY_RECORD_NAME;
 pub use revocations::REVOCATION_RECORD_PREFIX;
@@ -165,6 +167,7 @@ pub struct Ring {
     directory: Mutex<Directory>,
     witness: Mutex<Witness>,
     former_holders: Mutex<FormerHolderState>,
+    offers: Mutex<offers::Offers>,
     is_initialized: AtomicBool,
     /// Signals that this peer has joined, or has heard that the network is initialized.
     join_signal: Notify,
@@ -204,6 +207,7 @@ impl Ring {
             former_holders: Mutex::new(FormerHolderState::new(stored.former_holders)),
             membership: Mutex::new(Membership::new(&config, stored.state)),
             directory: Mutex::default(),
+            offers: Mutex::default(),
             space_refusal_time: Mutex::default(),
             join_signal: Notify::new(),
             refresh_permits: Arc::new(Semaphore::new(CONCURRENT_REFRESH_COUNT)),

@@ -171,6 +171,8 @@ define_requests!(PeerRequest {
     ReadArchives -> (Vec<ArchivePage>, Option<Key>),
     DiscardArchivedRows -> (),
     RegisterArchive -> (),
+    OfferGeneration -> bool,
+    CheckOffer -> bool,
 });
 
 define_requests!(RangeRequest {
@@ -269,6 +271,17 @@ pub enum HeldIntervals {
     /// The sender is another peer. It knows none with ids nearer to the requested one than these.
     NearestPeers(Vec<Contact>),
 }
+
+/// Offers a signed descriptor to one of its holders, which answers whether it has an open offer of it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct OfferGeneration {
+    pub descriptor: Arc<Descriptor>,
+    pub sender: Contact,
+}
+
+/// Asks the sender of an [`OfferGeneration`] whether its offer is still open.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CheckOffer(pub RangeId);
 
 /// Tells a holder that `contact` has an archive of `interval`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

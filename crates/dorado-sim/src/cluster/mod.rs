@@ -25,6 +25,7 @@ use dorado_net::{RootKey, Scope, TrafficClass};
 use dorado_node::{Node, NodeConfig};
 use dorado_storage::{MemoryFileSystem, StoreError};
 pub use lifecycle::CrashKind;
+pub use operator::confirm_known_holders;
 use parking_lot::Mutex;
 pub use scenario::{Report, run_scenario};
 

@@ -17,6 +17,19 @@ use crate::{
 /// The failure timeouts for which an operator forces requests after a refusal.
 const FORCE_TIMEOUT_COUNT: u32 = 30;
 
+/// Runs `request`, and again with force if its only obstacle is that a range may have moved to unknown peers.
+pub async fn confirm_known_holders<T, F: Future<Output = Result<T, RequestError>>>(
+    node: Node,
+    request: impl FnOnce(Node) -> F + Clone,
+) -> Result<T, RequestError> {
+    match request.clone()(node.clone()).await {
+        Err(error) if error.to_string().contains("may have moved to unknown peers") => {
+            request(node.with_force(true)).await
+        }
+        result => result,
+    }
+}
+
 impl Cluster {
     /// Returns the key that signs for the network.
     pub fn get_root_key(&self) -> &RootKey {
@@ -99,10 +112,11 @@ impl Cluster {
         minimum_generation: u32,
     ) -> Result<LossDeclaration, ClientError> {
         let timeout = self.0.options.request_timeout;
-        let request = self.run_operator_request(peer, "propose_loss", async move |node| {
+        let propose = async move |node: Node| {
             node.propose_loss_declaration(key, minimum_generation, timeout).await
-        });
-        request.await
+        };
+        let request = |node| confirm_known_holders(node, propose);
+        self.run_operator_request(peer, "propose_loss", request).await
     }
 
     /// Asks `peer` for the declarations of the lost ones among the first ranges from `start`.
@@ -113,15 +127,12 @@ impl Cluster {
         minimum_generation: u32,
     ) -> Result<LossDeclarationPage, ClientError> {
         let timeout = self.0.options.request_timeout;
-        let request = self.run_operator_request(peer, "propose_losses", async move |node| {
-            node.propose_loss_declarations(
-                KeyInterval { start, end: None },
-                minimum_generation,
-                timeout,
-            )
-            .await
-        });
-        request.await
+        let propose = async move |node: Node| {
+            let interval = KeyInterval { start, end: None };
+            node.propose_loss_declarations(interval, minimum_generation, timeout).await
+        };
+        let request = |node| confirm_known_holders(node, propose);
+        self.run_operator_request(peer, "propose_losses", request).await
     }
 
     /// Closes `loss` through `peer`, and returns the unavailable keys that this deleted. The history

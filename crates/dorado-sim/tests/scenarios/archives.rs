@@ -36,8 +36,10 @@ async fn assert_values(cluster: &Cluster, peer: usize, expected: &[(&str, Option
 async fn declare_loss(cluster: &Cluster, peer: usize, generation: u32, is_forced: bool) {
     let timeout = cluster.get_options().request_timeout;
     let propose = async move |node: Node| {
-        node.with_force(is_forced).propose_loss_declaration(KEY.into(), generation, timeout).await
+        node.propose_loss_declaration(KEY.into(), generation, timeout).await
     };
+    let propose =
+        move |node: Node| dorado_sim::confirm_known_holders(node.with_force(is_forced), propose);
     let declaration = cluster.run_request(peer, "propose_loss", propose).await.unwrap();
     cluster.install_descriptor(peer, declaration.descriptor).await.unwrap();
 }
@@ -69,7 +71,7 @@ fn start_peers(cluster: &Cluster, peers: &[usize]) {
     peers.iter().for_each(|&peer| cluster.start_peer(peer));
 }
 
-fn run_outside_history(options: ClusterOptions, script: impl AsyncFnOnce(&Cluster)) {
+pub fn run_outside_history(options: ClusterOptions, script: impl AsyncFnOnce(&Cluster)) {
     let report = run_scenario(options, async |cluster| {
         script(cluster).await;
         Ok(())

@@ -138,10 +138,7 @@ fn moved_holders_keep_their_entries_if_sync_loses_its_sources() {
         cluster.get_network().remove_all_faults();
         cluster.sleep(4 * FAILURE_TIMEOUT).await;
 
-        let timeout = cluster.get_options().request_timeout;
-        let proposal = cluster.run_request(operator, "propose_acceptances", async move |node| {
-            node.propose_restore_acceptances(KeyInterval::default(), 1, timeout).await
-        });
+        let proposal = crate::loss_evidence::propose_acceptances(cluster, operator, 1);
         let acceptance = proposal.await.unwrap().declarations.pop();
         let acceptance = acceptance.expect("the range is restorable");
         cluster.install_descriptor(operator, acceptance.descriptor).await.unwrap();

@@ -2,9 +2,10 @@
 
 use dorado_core::loss::ClosedLoss;
 use dorado_node::{LossDeclarationPage, Node};
+use dorado_sim::confirm_known_holders;
 use futures::future::join_all;
 
-use crate::{archives::merge_and_close, fixture::*, repair_progress::postpone_adoption};
+use crate::{fixture::*, repair_progress::postpone_adoption};
 
 /// Longer than the failure timeout, and shorter than the silence timeout.
 const LONG_DELAY: Duration = Duration::from_millis(3500);
@@ -51,7 +52,9 @@ pub async fn propose_acceptances(
     let propose = async move |node: Node| {
         node.propose_restore_acceptances(KeyInterval::default(), generation, timeout).await
     };
-    cluster.run_request(peer, "propose_acceptances", propose).await
+    cluster
+        .run_request(peer, "propose_acceptances", |node| confirm_known_holders(node, propose))
+        .await
 }
 
 /// Restarts `peers` from copies of their files.
@@ -558,7 +561,7 @@ fn former_holders_serve_nothing_although_witnesses_beside_them_never_stopped() {
 
 /// Cuts off the operator's peer as it sends a declaration, together with the first `receiver_count` peers
 /// that it sends to. The range recovers and takes a write, which must outlast the end of the partition.
-fn assert_interrupted_declaration_loses_no_write(receiver_count: usize, merges_archives: bool) {
+fn assert_interrupted_declaration_loses_no_write(receiver_count: usize) {
     let mut is_kept = None;
     run_scenario(build_options(1000), async |cluster| {
         cluster.start_network(21).await?;
@@ -584,9 +587,6 @@ fn assert_interrupted_declaration_loses_no_write(receiver_count: usize, merges_a
         let written = put_value(cluster, holders[0], KEY).await;
         cluster.get_network().remove_fault(partition);
         cluster.sleep(STEP_TIMEOUT).await;
-        if merges_archives {
-            merge_and_close(cluster, operator, 1).await;
-        }
         is_kept = Some(get_version(cluster, operator).await == Ok(Some(written)));
         Ok(())
     });
@@ -595,18 +595,12 @@ fn assert_interrupted_declaration_loses_no_write(receiver_count: usize, merges_a
 
 #[test]
 fn declaration_that_reached_no_holder_has_no_later_effect() {
-    assert_interrupted_declaration_loses_no_write(0, false);
+    assert_interrupted_declaration_loses_no_write(0);
 }
 
 #[test]
-#[should_panic(expected = "the declaration has discarded a later write")]
 fn declaration_that_reached_only_an_isolated_holder_has_no_later_effect() {
-    assert_interrupted_declaration_loses_no_write(1, false);
-}
-
-#[test]
-fn declaration_that_reached_only_an_isolated_holder_loses_no_write() {
-    assert_interrupted_declaration_loses_no_write(1, true);
+    assert_interrupted_declaration_loses_no_write(1);
 }
 
 async fn propose_cancellations(

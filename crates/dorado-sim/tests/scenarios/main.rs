@@ -22,6 +22,7 @@ mod failure_detection;
 mod faults;
 mod fixture;
 mod full_holders;
+mod generation_offers;
 mod holder_search;
 mod hotspots;
 mod interrupted_sync;

@@ -105,13 +105,16 @@ fn backups_without_witnesses_are_not_accepted_while_later_holders_are_silent() {
 }
 
 #[test]
-fn remembered_addresses_with_closed_ports_require_no_force() {
+fn remembered_addresses_with_closed_ports_count_as_stopped() {
     for command in [Command::DeclareLost, Command::AcceptRestore] {
         run_with_silent_successors(command, async |cluster, founders, successors, partition| {
             kill_peers(cluster, successors);
             cluster.sleep(FAILURE_TIMEOUT).await;
             cluster.get_network().remove_fault(partition);
-            assert_eq!(count_proposals(cluster, founders[0], command, false).await, Ok(1));
+            // This is the last check, so no peer counts as silent.
+            let error = count_proposals(cluster, founders[0], command, false).await.unwrap_err();
+            assert!(error.to_string().contains("may have moved to unknown peers"), "{error}");
+            assert_eq!(count_proposals(cluster, founders[0], command, true).await, Ok(1));
             successors.iter().for_each(|&peer| cluster.start_peer(peer));
         });
     }
@@ -167,7 +170,6 @@ fn wait_for_unnamed_witnesses_is_not_ended_while_they_are_silent() {
 
 /// No reachable directory has an id or an address of the holders, as if they had never joined.
 #[test]
-#[should_panic(expected = "the data of unknown peers is discarded")]
 fn peers_that_never_knew_the_silent_holders_declare_no_loss() {
     run_on_range_without_spares(28, async |cluster, founders, outsiders| {
         cluster.sleep(4 * FAILURE_TIMEOUT).await;

@@ -61,10 +61,7 @@ async fn is_restorable(cluster: &Cluster, peer: usize, minimum_generation: u32) 
 
 async fn propose_acceptance(cluster: &Cluster, peer: usize) -> Vec<u8> {
     assert!(is_restorable(cluster, peer, 1).await, "declare-lost discards the data of the spares");
-    let timeout = cluster.get_options().request_timeout;
-    let proposal = cluster.run_request(peer, "propose_acceptances", async move |node| {
-        node.propose_restore_acceptances(KeyInterval::default(), 1, timeout).await
-    });
+    let proposal = crate::loss_evidence::propose_acceptances(cluster, peer, 1);
     proposal.await.unwrap().declarations.remove(0).descriptor
 }
 

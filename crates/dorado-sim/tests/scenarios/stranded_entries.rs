@@ -18,10 +18,7 @@ pub async fn assert_restorable(cluster: &Cluster, keys: Vec<Key>) {
             listed.rectangle
         );
     }
-    let timeout = cluster.get_options().request_timeout;
-    let proposal = cluster.run_request(0, "propose_acceptances", async move |node| {
-        node.propose_restore_acceptances(KeyInterval::default(), 2, timeout).await
-    });
+    let proposal = crate::loss_evidence::propose_acceptances(cluster, 0, 2);
     for acceptance in proposal.await.unwrap().declarations {
         cluster.install_descriptor(0, acceptance.descriptor).await.unwrap();
     }
@@ -127,9 +124,7 @@ fn run_with_stopped_survivor(script: impl AsyncFnOnce(&Cluster, usize, usize)) {
         restored.iter().for_each(|&peer| cluster.start_peer(peer));
         cluster.get_network().remove_fault(purge_fault);
         cluster.sleep(10 * FAILURE_TIMEOUT).await;
-        let proposal = cluster.run_request(restored[0], "propose_acceptances", async |node| {
-            node.propose_restore_acceptances(KeyInterval::default(), 1, STEP_TIMEOUT).await
-        });
+        let proposal = crate::loss_evidence::propose_acceptances(cluster, restored[0], 1);
         let acceptance = proposal.await.unwrap().declarations.remove(0);
         cluster.crash_peer(survivor, CrashKind::Kill);
         cluster.install_descriptor(restored[0], acceptance.descriptor).await.unwrap();
@@ -160,9 +155,7 @@ fn accepted_restore_serves_no_version_that_a_stopped_survivor_has_replaced() {
 #[test]
 fn second_acceptance_ends_the_wait_for_a_stopped_survivor() {
     run_with_stopped_survivor(async |cluster, survivor, peer| {
-        let proposal = cluster.run_request(peer, "propose_acceptances", async |node| {
-            node.propose_restore_acceptances(KeyInterval::default(), 2, STEP_TIMEOUT).await
-        });
+        let proposal = crate::loss_evidence::propose_acceptances(cluster, peer, 2);
         let acceptance = proposal.await.unwrap().declarations.pop().expect("no range is found");
         cluster.install_descriptor(peer, acceptance.descriptor).await.unwrap();
         assert_eq!(read_presence(cluster, peer).await, Ok(true));

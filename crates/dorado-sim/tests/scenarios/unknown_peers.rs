@@ -15,7 +15,6 @@ fn kill_peers(cluster: &Cluster, peers: &[usize]) {
 /// Moves the range to new peers while the outsiders are partitioned. Those then have the same state, and get
 /// the same answers, as if the first holders had been destroyed.
 #[test]
-#[should_panic(expected = "the range of the silent holders is declared lost")]
 fn partitioned_peers_declare_no_loss_while_holders_that_joined_later_are_silent() {
     run_on_range_without_spares(28, async |cluster, founders, outsiders| {
         put_value(cluster, founders[0], KEY).await;

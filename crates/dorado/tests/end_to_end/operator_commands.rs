@@ -10,7 +10,7 @@ use serde_json::Value;
 
 use crate::{harness::*, network::wait_for_known_peers, scans::wait_for_splits};
 
-const DECLARE_LOST: &str = "network declare-lost a/00000 --network cluster/network";
+const DECLARE_LOST: &str = "network declare-lost a/00000 --force --network cluster/network";
 
 fn parse_json_lines(text: &str) -> Vec<Value> {
     text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
@@ -124,7 +124,8 @@ async fn writes_that_return_after_the_closure_are_restored_from_their_export() {
     let client = cluster.create_client(13).with_timeout(WAIT_TIMEOUT);
     wait_for_known_peers(&client, 14).await;
     let flags = "--network cluster/network --data-dir cluster/peer-13 --timeout-ms 30000";
-    for command in ["declare-lost --prefix a/", "close-loss --start a --end b --skip-merge"] {
+    for command in ["declare-lost --force --prefix a/", "close-loss --start a --end b --skip-merge"]
+    {
         cluster.run_dorado(&format!("network {command} --yes {flags}")).await.assert_success();
     }
     assert!(client.get("a/00000").await.unwrap().is_none());
@@ -192,7 +193,7 @@ async fn first_descriptor_that_no_holder_received_is_replaced_by_a_declaration()
     let peers = start_peers().await;
     let output = sandbox.run_dorado("network init --data-dir peer-0 --timeout-ms 2000").await;
     output.assert_exit(1, "declare-lost");
-    let arguments = "network declare-lost key --yes --data-dir peer-0 --timeout-ms 30000";
+    let arguments = "network declare-lost key --force --yes --data-dir peer-0 --timeout-ms 30000";
     sandbox.run_dorado(arguments).await.assert_success();
     let (client, records) = (peers[0].1.clone(), generate_records("a", 5, 100));
     write_records(&client.clone().with_timeout(WAIT_TIMEOUT), &records).await;

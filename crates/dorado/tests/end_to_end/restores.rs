@@ -68,7 +68,8 @@ async fn restored_cluster_serves_its_backup_only_after_an_operator_accepts_it() 
     let output = cluster.run_dorado("doctor --data-dir cluster/peer-0").await;
     assert!(output.assert_exit(5, "").contains("dorado network accept-restore"));
 
-    let command = "network accept-restore --network cluster/network --data-dir cluster/peer-0";
+    let command =
+        "network accept-restore --force --network cluster/network --data-dir cluster/peer-0";
     cluster.run_dorado(command).await.assert_exit(2, "pass --yes");
     assert_refused_as_restored(&cluster).await;
     cluster.run_dorado(&format!("{command} --yes --timeout-ms 30000")).await.assert_success();
@@ -95,7 +96,8 @@ async fn holder_may_stop_for_good_as_soon_as_the_restore_is_accepted() {
     restore_peers(&cluster, PEER_COUNT);
     cluster.restart_peers(0..PEER_COUNT).await;
     assert_refused_as_restored(&cluster).await;
-    let command = "network accept-restore --network cluster/network --data-dir cluster/peer-0";
+    let command =
+        "network accept-restore --force --network cluster/network --data-dir cluster/peer-0";
     cluster.run_dorado(&format!("{command} --yes --timeout-ms 30000")).await.assert_success();
     cluster.kill_peers([13]).await;
     wait_for_contents(&cluster, &records).await;
@@ -205,7 +207,8 @@ async fn revocation_after_the_backup_stays_in_effect_when_the_restore_is_accepte
     cluster.restart_peers(0..PEER_COUNT).await;
     assert_refused_as_restored(&cluster).await;
 
-    let command = "network accept-restore --network cluster/network --data-dir cluster/peer-0";
+    let command =
+        "network accept-restore --force --network cluster/network --data-dir cluster/peer-0";
     cluster.run_dorado(&format!("{command} --yes --timeout-ms 30000")).await.assert_success();
     wait_for_contents(&cluster, &records).await;
     let client = dorado_client::Client::new(cluster.get_peer(0).api, token.trim());
@@ -230,7 +233,7 @@ async fn peers_that_a_restored_range_needs_hold_back_no_other_revocation() {
     cluster.restart_peers(0..14).await;
     assert_refused_as_restored(&cluster).await;
 
-    let output = cluster.run_dorado(&format!("network accept-restore --yes {FLAGS}")).await;
+    let output = cluster.run_dorado(&format!("network accept-restore --force --yes {FLAGS}")).await;
     assert_eq!(output.stderr.matches("`dorado revoke peer").count(), 2, "{}", output.stderr);
     output.assert_exit(1, "may have forgotten");
     assert_eq!(cluster.create_client(0).get_status().await.unwrap().revocation_count, 3);
@@ -321,7 +324,10 @@ async fn peer_and_invitation_stay_revoked_when_the_restore_is_accepted() {
     let client = cluster.create_client(0);
     assert_eq!(client.get_status().await.unwrap().revocation_count, 0);
 
-    cluster.run_dorado(&format!("network accept-restore --yes {FLAGS}")).await.assert_success();
+    cluster
+        .run_dorado(&format!("network accept-restore --force --yes {FLAGS}"))
+        .await
+        .assert_success();
     assert_eq!(client.get_status().await.unwrap().revocation_count, 2);
     wait_for_peer_count(&client, PEER_COUNT - 1).await;
     let mut invited = cluster.spawn_node(PEER_COUNT, &format!("--invite {}", code.trim()));
@@ -348,7 +354,7 @@ async fn revocation_is_repeated_although_the_peers_have_one_that_the_ledger_lack
     cluster.restart_peers(0..PEER_COUNT).await;
     assert_refused_as_restored(&cluster).await;
 
-    let command = format!("network accept-restore --yes --network older {FLAGS}");
+    let command = format!("network accept-restore --force --yes --network older {FLAGS}");
     cluster.run_dorado(&command).await.assert_success();
     assert_eq!(cluster.create_client(0).get_status().await.unwrap().revocation_count, 2);
 }

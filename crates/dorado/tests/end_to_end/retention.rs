@@ -54,7 +54,8 @@ async fn restore_and_accept(cluster: &mut Cluster, restored_count: usize) {
     cluster.kill_peers(0..14).await;
     restore_peers(cluster, restored_count);
     cluster.restart_peers(0..14).await;
-    let command = "network accept-restore --network cluster/network --data-dir cluster/peer-0";
+    let command =
+        "network accept-restore --force --network cluster/network --data-dir cluster/peer-0";
     wait_until("the restore is accepted", async || {
         let output = cluster.run_dorado(&format!("{command} --yes --timeout-ms 30000")).await;
         let result = cluster.create_client(0).get("a/notes").await;

@@ -49,7 +49,9 @@ async fn range_without_holders_is_not_declared_lost_and_continues_from_its_spare
     );
     let output = cluster.run_dorado(&format!("network declare-lost {flags}")).await;
     output.assert_exit(1, "holders or spares answer with copies");
-    cluster.run_dorado(&format!("network accept-restore {flags}")).await.assert_success();
+    let output = cluster.run_dorado(&format!("network accept-restore {flags}")).await;
+    output.assert_exit(1, "may have moved to unknown peers");
+    cluster.run_dorado(&format!("network accept-restore --force {flags}")).await.assert_success();
     cluster.wait_for_repair(spare, &records).await;
     assert_contents(&cluster.create_client(spare), &records).await;
 }
