@@ -33,6 +33,20 @@ The options were reasoned and model-checked, not measured.
 With 4, a merged delete outranks every archived version. If outdated spares record a delete, and holders that return during a later run of
 `close-loss` have a newer put, that put is only exportable. In one run the put wins.
 
+### An upload that takes the key of an archived reading
+
+An upload in an open loss finds its key empty, and its version then outranks the archived reading, which was only exportable.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Which reading moves | The archived one | The upload is acknowledged and readable at its key. Moving it takes two writes that are not atomic. Refusing uploads would stop a station until the closure. |
+| How an upload is recognized | One bit of the write id of a conditional write, and the generation's first counter | Any conditional write would include imports. An operator who imports the lost readings again, with other fields, would get each twice. |
+| Which bit | Bit 32 | The lowest was tried first. It selects page segments and the shares of a repair. |
+| When | After the closure | In an open loss, a later archive may still retract the value, and later milliseconds are not merged yet. A provisional copy would be retracted as a key that the archives lack. |
+
+The copy is itself a marked upload, so a repeated merge finds it by its hash. The archived rows are deleted next. If a run stops between those two steps,
+and the copy is deleted and purged before the next run, that run stores it again. The model check does not cover the move.
+
 ## Model check
 
 `crates/dorado-model/tests/archive.rs` has one key, spares that stop following and come and go, and merges that overlap. It calls the

@@ -116,3 +116,22 @@ In A, P's value is the latest and none of its holders is lost, so premise 3 requ
 - *The highest time that each peer has saved* helps only if most of Q ran with right clocks after P's declaration. It would also make one fast clock permanent.
 
 The write of the lower generation is not lost: `write_in_a_generation_of_an_earlier_time_stays_exportable`.
+
+## A replayed upload
+
+These two arguments were added later, and the review above does not cover them. The premises are that an upload is stored after an outage, and that a purge frees all space of a key.
+
+`replay_undoes_no_delete_whose_tombstone_is_purged` and `replay_undoes_no_delete_whose_tombstone_a_put_has_replaced`. A peer records an attempt and crashes. In A, its accept reaches no holder. In B it is chosen.
+
+- In B the reading is deleted and purged. In A, a competing upload at that key is.
+- Or in B the reading is deleted, and a put follows. In A, the same happens to a competing upload.
+
+The spool, the entries and the purge counters are equal at the replay. Storing the reading undoes a delete in B, and discarding it loses the reading in A. So the replay
+does neither: it sets the reading aside, and a person decides. This needs no assumption, and both tests pass.
+
+`replay_undoes_no_delete_after_an_unrecognized_restore`. At time t the spool has an upload without an attempt. In A, the peer stops at t. Another peer stores an upload at that key,
+which is deleted. In B, the peer stores its upload, that is deleted, and the spool returns to its bytes of t without a restore that the store recognizes. The spool and the key's tombstone
+are equal, because a tombstone has neither the hash nor the id of the value that it replaced. In A the upload is a new reading and must be stored, so B stores it too.
+
+- *Setting it aside in both* is possible while the tombstone exists. After its purge, A includes every restart during an outage in a range that has ever purged, so ordinary outages would need a person.
+- *The file's inode and times* reveal a copy, but not a snapshot. *A position of the spool in the store* would reveal a rollback of the spool alone. It was not built, because the spool must work while the store is full or has failed.

@@ -24,15 +24,30 @@ after a restart brings back deleted readings. It would also discard an upload af
 
 ## What cannot be told apart
 
-An attempt records its key, and the version of that key's tombstone if it has one. If the key later has another tombstone, a delete followed the attempt, and the upload is discarded.
-Two cases remain after an attempt with an unknown result, and both keep the reading, because it cannot be measured again:
+An attempt records its key, the version of that key's tombstone if it has one, and the lowest counter `w` that the write can take. The replay reads the key:
 
-- The key has no entry. The attempt failed, or it was deleted and the tombstone purged. The purge counter does not decide that, since any delete in the range raises it.
-- The key has another value. A competing upload won, or a put replaced the reading. It goes to the next millisecond.
+| The key has | Conclusion | Result |
+| --- | --- | --- |
+| The reading | It was stored. | Acknowledged |
+| Another tombstone | A delete followed the attempt. | Discarded |
+| No entry, and `purged <= w` | Its delete would have a counter above `w`, and would be visible. | Stored |
+| Another value, with a counter up to `w` or a `conditional_counter` below `w` | The attempt is no ancestor of that value. | Stored 1 ms later |
+| No entry or another value, otherwise | [None is possible](indistinguishable-executions.md#a-replayed-upload). | Set aside in an importable file |
 
-Both can bring back a deleted reading, so they are a known issue. A recorded base would detect the first, but also any other purge. In a full network every upload
-has an attempt, and the delete that frees space would then discard them all. A spool that is restored from a backup also lacks its later attempts, so it undoes a delete
-even while the tombstone exists. No test covers that.
+The first version stored the reading in the last case too, which revived deleted readings. It had rejected a recorded counter, because it recorded each attempt
+during the store round: in a full network every upload had one, and the purge after the delete that frees space would have affected them all.
+Now the attempt is recorded between the store round and the accept. A refused store round leaves no record, so an outage puts at most the writes in flight in doubt.
+The cost is that the record's sync no longer overlaps the holders' syncs. That was not measured.
+
+| Other option | Why not |
+| --- | --- |
+| Record early, and retract the record after a refused store round | A crash during the 4 s of a refusal still leaves an attempt. |
+| Keep tombstones for a stated time | It needs clocks, delays the space of deletes, and a longer outage has the same problem. |
+| Keep the hash of each deleted upload | The space of deleted readings would never be freed. |
+
+A spool from a backup lacks its later attempts. Each upload therefore records the store's `flagged_rank`, which a recognized restore changes and a confirmed move keeps.
+If it differs after a restart, the upload counts as attempted at all 8 keys with `w = 1`. The replay first waits for the witnesses, which may reveal a snapshot.
+A flag of the process would not do: a second restart, or a run without `--uploads`, would clear it.
 
 A tombstone that precedes the first attempt has no time and no hash, so it may be from the delete of this reading, which the console also sent to another
 peer, or of a different one. The upload is stored, for the same reason.

@@ -114,7 +114,7 @@ fn get_value_hash(entry: Entry) -> Option<ValueHash> {
 impl ArchivedKey<'_> {
     /// Returns the last write of `generation`. An acknowledged one is on 9 holders, so it is the highest
     /// entry. An archive without an entry stands for a purged tombstone at its settled counter.
-    fn find_last_write(&self, generation: u32) -> Option<Entry> {
+    pub(crate) fn find_last_write(&self, generation: u32) -> Option<Entry> {
         let replicas = || self.replicas.iter().filter(|replica| replica.generation == generation);
         let highest = replicas().filter_map(|replica| replica.entry).max_by_key(Entry::get_rank);
         let counter = replicas()

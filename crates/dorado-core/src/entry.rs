@@ -15,6 +15,22 @@ pub const MAX_VALUE_BYTES: usize = 16 << 20;
 )]
 pub struct WriteId(#[serde(with = "postcard::fixint::le")] pub u64);
 
+impl WriteId {
+    /// The low bits must stay random, because they select page segments and the shares of a repair.
+    const UPLOAD_BIT_INDEX: u32 = 32;
+
+    /// Sets or clears the bit that is 1 for a conditional write only if it is an upload.
+    pub fn with_upload_mark(self, is_upload: bool) -> WriteId {
+        let other_bits = self.0 & !(1 << Self::UPLOAD_BIT_INDEX);
+        WriteId(other_bits | u64::from(is_upload) << Self::UPLOAD_BIT_INDEX)
+    }
+
+    /// Returns the bit of [`WriteId::with_upload_mark`].
+    pub fn has_upload_mark(self) -> bool {
+        self.0 >> Self::UPLOAD_BIT_INDEX & 1 == 1
+    }
+}
+
 /// Orders the writes of one key. No clock is involved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version {
@@ -113,6 +129,16 @@ impl Entry {
     /// Returns true if the write had a condition.
     pub fn is_conditional(&self) -> bool {
         self.conditional_counter == self.version.counter
+    }
+
+    /// Returns true if an upload has written this value.
+    pub fn is_upload(&self) -> bool {
+        !self.is_tombstone && self.is_conditional() && self.version.write_id.has_upload_mark()
+    }
+
+    /// Returns true if a conditional write with at least `counter` may be an ancestor of this entry.
+    pub fn may_follow_conditional_write(&self, counter: u64) -> bool {
+        self.version.counter > counter && self.conditional_counter >= counter
     }
 
     /// Returns true if the unconditional write of `version` counts as overwritten once this entry is

@@ -8,6 +8,7 @@ pub mod coverage;
 pub mod descriptor;
 pub mod descriptor_versions;
 pub mod digest_changes;
+pub mod displaced_readings;
 pub mod distribution;
 pub mod entry;
 pub mod erasure;

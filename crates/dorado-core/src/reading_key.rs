@@ -2,6 +2,10 @@
 
 use jiff::{Timestamp, civil::DateTime, tz::Offset};
 
+use crate::Key;
+
+/// Different readings that one station may upload with one time. They take consecutive milliseconds.
+pub const MAX_READINGS_PER_TIME: i64 = 8;
 /// The length of the timestamp of a key.
 pub const TIMESTAMP_BYTES: usize = 24;
 /// The timestamp of a key, with `0` for each digit.
@@ -31,4 +35,13 @@ pub fn parse_timestamp(text: &[u8]) -> Option<Timestamp> {
     let nanosecond = i32::from(read_number(20, 3)) * 1_000_000;
     let civil = DateTime::new(read_number(0, 4), month, day, hour, minute, second, nanosecond);
     Offset::UTC.to_timestamp(civil.ok()?).ok()
+}
+
+/// Returns the key of the reading `offset_ms` after that of `key`, if both are keys of readings.
+pub fn shift_reading_key(key: &[u8], offset_ms: i64) -> Option<Key> {
+    let (station, time) = split_station(key)?;
+    let time = Timestamp::from_millisecond(parse_timestamp(time)?.as_millisecond() + offset_ms);
+    let text = format!("{:.3}", time.ok()?);
+    parse_timestamp(text.as_bytes())?;
+    Some([station, b"/", text.as_bytes()].concat()[..].into())
 }

@@ -40,7 +40,10 @@ pub use crate::{
     authentication::ApiAccess,
     dashboard::DASHBOARD_PATH,
     server::ServerLimits,
-    uploads::{SpoolOptions, UploadStatistics, count_spooled_uploads, serve_uploads},
+    uploads::{
+        SpoolOptions, UploadStatistics, count_spooled_uploads, count_undecided_uploads,
+        get_undecided_path, serve_uploads,
+    },
 };
 use crate::{
     authentication::{Authenticator, wait_for_revocation},

@@ -96,6 +96,8 @@ pub struct WriteBase {
     pub version: Version,
     /// The key's newest entry, which may be a tombstone.
     pub entry: Option<Entry>,
+    /// The key's range has purged the tombstones up to this counter.
+    pub purged_counter: u64,
 }
 
 /// The acknowledgement of a write.

@@ -167,17 +167,30 @@ impl Node {
         peer.coordinator.insert_value(key, value, authority, timeout).await
     }
 
-    /// Like [`Node::write_unless_occupied`], if the output of `approval` is true. Otherwise it has no effect,
-    /// and returns `None`. `approval` runs concurrently with the write's first round trip.
-    pub async fn write_unless_occupied_if(
+    /// Writes `request`, which has a condition, as an upload: in an open loss it
+    /// [replaces no archived reading](dorado_core::displaced_readings).
+    ///
+    /// `approve` gets the lowest counter that the write can propose, once its fragments are stored. The write
+    /// cannot take effect before the output is true, and fails as for a false condition if it is false.
+    pub async fn write_upload<F: Future<Output = bool>>(
         &self,
-        key: Key,
-        value: &Bytes,
-        approval: impl Future<Output = bool>,
+        request: WriteRequest,
+        approve: impl FnOnce(u64) -> F,
         timeout: Duration,
-    ) -> Result<Option<bool>, RequestError> {
+    ) -> Result<WriteReceipt, RequestError> {
         let (peer, authority) = (self.supervisor.get_peer(), self.get_authority()?);
-        peer.coordinator.insert_value_if(key, value, approval, authority, timeout).await.transpose()
+        peer.coordinator.write_upload(request, approve, authority, timeout).await
+    }
+
+    /// Returns a number that changes when the data directory is recognized as restored. A restart or a
+    /// confirmed move keeps it.
+    pub fn get_restore_rank(&self) -> u64 {
+        self.supervisor.get_peer().holder.regions.get_flagged_rank()
+    }
+
+    /// Returns true while a witness may still reveal the data directory as restored.
+    pub fn is_waiting_for_witnesses(&self) -> bool {
+        self.supervisor.get_peer().ring.is_waiting_for_witnesses()
     }
 
     /// Reads one key. Returns `None` only if the key provably has no acknowledged value.

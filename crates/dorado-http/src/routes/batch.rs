@@ -131,7 +131,7 @@ pub async fn handle_bases(node: Node, mut request: ApiRequest) -> ApiResult {
     let keys = parse_keys(&body)?;
     let charge = charge_keys(&request, keys.iter())?;
     let bases = node.read_bases(&keys, request.timeout).await?;
-    let results = bases.into_iter().map(|WriteBase { version, entry }| KeyBase {
+    let results = bases.into_iter().map(|WriteBase { version, entry, .. }| KeyBase {
         base: version.to_string(),
         has_value: entry.is_some_and(|entry| !entry.is_tombstone),
         has_tombstone: entry.is_some_and(|entry| entry.is_tombstone),

@@ -5,10 +5,12 @@
 //!
 //! Consoles give up after a few attempts, so the spool retries each upload until it is acknowledged.
 
+mod key_selection;
 mod spool;
 mod spool_file;
 mod spool_state;
 mod statistics;
+mod undecided;
 mod writer;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
@@ -36,6 +38,7 @@ use self::{
 pub use self::{
     spool::{SpoolOptions, count_spooled_uploads},
     statistics::UploadStatistics,
+    undecided::{count_undecided_uploads, get_undecided_path},
 };
 use crate::{
     body::{BodyLimit, RequestBody},
@@ -141,7 +144,9 @@ impl From<UploadError> for Refusal {
             UploadError::Request(RequestError::Forbidden(_)) => {
                 Refusal::Unauthorized(error.to_string())
             }
-            UploadError::Request(RequestError::Rejected(_)) | UploadError::Deleted => {
+            UploadError::Request(RequestError::Rejected(_))
+            | UploadError::Deleted
+            | UploadError::Undecided(_) => {
                 Refusal::Invalid(StatusCode::CONFLICT, error.to_string())
             }
             error => Refusal::Unavailable(error.to_string()),

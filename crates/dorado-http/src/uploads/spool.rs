@@ -1,8 +1,8 @@
 //! Keeps each upload on disk from its arrival until its write is acknowledged, and retries it.
 //!
 //! An attempt is on disk before it is sent, and an acknowledgement before the console learns of it.
-//! So the replay after a crash recognizes a delete of the reading, and does not undo it. If the disk
-//! fails, the uploads that the file may contain wait for it, and later ones are written from memory.
+//! So the replay after a crash undoes no delete: it discards the upload, or sets it aside if in doubt. If the
+//! disk fails, the uploads that the file may contain wait for it, and later ones are written from memory.
 
 use std::{
     collections::BTreeMap,
@@ -22,9 +22,11 @@ use tokio::{
 };
 
 use super::{
+    key_selection::{Attempt, UploadHistory},
     spool_file::{Record, append_records, read_records, replace_records},
     spool_state::{FileUpdate, SpoolEntry, SpoolState},
-    writer::{Attempt, Upload, UploadError, write_upload},
+    undecided::append_undecided_upload,
+    writer::{Upload, UploadError, write_upload},
 };
 
 /// A console that sends no time repeats a refused upload within this time after its first attempt.
@@ -85,9 +87,10 @@ impl Spool {
         upload: Upload,
         retry_period: Duration,
     ) -> (SpoolEntry, io::Result<()>) {
+        let restore_rank = self.node.get_restore_rank();
         let entry = {
             let mut state = self.state.lock();
-            let entry = state.add_upload(upload, retry_period);
+            let entry = state.add_upload(upload, retry_period, restore_rank);
             if !state.contains_entry(entry.id) {
                 return (entry, Err(io::Error::other("the spool is full")));
             }
@@ -120,13 +123,25 @@ impl Spool {
         if let Some(result) = &*outcome {
             return result.clone();
         }
+        if entry.is_loaded && self.node.is_waiting_for_witnesses() {
+            return Err(UploadError::Unconfirmed);
+        }
+        let is_restored =
+            entry.is_loaded && entry.restore_rank != Some(self.node.get_restore_rank());
         let (spool, id, upload) = (self.clone(), entry.id, entry.upload.clone());
         let write = tokio::spawn(async move {
             let last_attempt = spool.state.lock().get_last_attempt(id);
             let record_attempt = |attempt| spool.save_attempt(id, attempt);
-            let result = write_upload(&spool.node, &upload, last_attempt, record_attempt).await;
+            let history = UploadHistory { last_attempt, is_restored };
+            let result = write_upload(&spool.node, &upload, history, record_attempt).await;
             match &result {
                 Ok(()) => spool.save_record(Record::Acknowledged { id }).await,
+                Err(error @ UploadError::Undecided(offset_ms)) => {
+                    (spool.set_aside_upload(upload.clone(), *offset_ms).await)
+                        .map_err(|error| UploadError::Unrecorded(error.to_string()))?;
+                    tracing::warn!(upload.station, upload.unix_time_ms, "{error}");
+                    spool.save_record(Record::Removed { id }).await;
+                }
                 Err(error) if error.is_final() => {
                     tracing::warn!(%error, upload.station, upload.unix_time_ms, "discarded an upload");
                     spool.save_record(Record::Removed { id }).await;
@@ -158,6 +173,11 @@ impl Spool {
             Err(error) => tracing::warn!(%error, "cannot write the upload spool"),
         }
         Ok(())
+    }
+
+    async fn set_aside_upload(&self, upload: Arc<Upload>, offset_ms: usize) -> io::Result<()> {
+        let path = timeout(FLUSH_TIMEOUT, self.path.clone().lock_owned()).await?;
+        spawn_blocking(move || append_undecided_upload(&path, &upload, offset_ms)).await?
     }
 
     async fn save_record(self: &Arc<Self>, record: Record) {

@@ -13,7 +13,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::writer::{Attempt, Upload};
+use super::{key_selection::Attempt, writer::Upload};
 
 pub const FORMAT_VERSION: u32 = 1;
 const CHECKSUM_DIGIT_COUNT: usize = 16;
@@ -22,10 +22,23 @@ const CHECKSUM_DIGIT_COUNT: usize = 16;
 #[serde(rename_all = "snake_case")]
 pub enum Record {
     FormatVersion(u32),
-    Added { id: u64, upload: Arc<Upload> },
-    Attempted { id: u64, attempt: Attempt },
-    Acknowledged { id: u64 },
-    Removed { id: u64 },
+    Added {
+        id: u64,
+        upload: Arc<Upload>,
+        /// [`dorado_node::Node::get_restore_rank`] at the arrival.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        restore_rank: Option<u64>,
+    },
+    Attempted {
+        id: u64,
+        attempt: Attempt,
+    },
+    Acknowledged {
+        id: u64,
+    },
+    Removed {
+        id: u64,
+    },
 }
 
 pub fn encode_record(record: &Record) -> String {
@@ -96,6 +109,8 @@ mod tests {
     #[test]
     fn format_version_1_is_pinned() {
         assert_eq!(reencode_file(VERSION_1).unwrap(), VERSION_1.trim_end());
+        let extended = include_str!("../../tests/formats/spool-1-counters.txt");
+        assert_eq!(reencode_file(extended).unwrap(), extended.trim_end());
     }
 
     #[test]

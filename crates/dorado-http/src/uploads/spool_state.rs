@@ -9,14 +9,15 @@ use std::{
 };
 
 use super::{
+    key_selection::Attempt,
     spool_file::{FORMAT_VERSION, Record, encode_record},
-    writer::{Attempt, Upload, UploadError},
+    writer::{Upload, UploadError},
 };
 
 /// The obsolete bytes that the file may have in addition to as many as the current ones.
 const COMPACTION_SLACK_BYTES: usize = 64 << 10;
 /// An upper bound of an entry's `Attempted` and `Acknowledged` records.
-const PROGRESS_RECORD_BYTES: usize = 180;
+const PROGRESS_RECORD_BYTES: usize = 220;
 
 /// An upload in the spool.
 #[derive(Clone)]
@@ -25,6 +26,10 @@ pub struct SpoolEntry {
     pub upload: Arc<Upload>,
     /// The final result. Each write holds the lock, so a console's retry never races the replay.
     pub outcome: Arc<tokio::sync::Mutex<Option<Result<(), UploadError>>>>,
+    /// [`dorado_node::Node::get_restore_rank`] at the arrival.
+    pub restore_rank: Option<u64>,
+    /// True if an earlier process has added it.
+    pub is_loaded: bool,
     last_attempt: Option<Attempt>,
     is_attempt_saved: bool,
     is_acknowledged: bool,
@@ -32,12 +37,14 @@ pub struct SpoolEntry {
 }
 
 impl SpoolEntry {
-    fn new(id: u64, upload: Arc<Upload>) -> SpoolEntry {
-        let record = encode_record(&Record::Added { id, upload: upload.clone() });
+    fn new(id: u64, upload: Arc<Upload>, restore_rank: Option<u64>) -> SpoolEntry {
+        let record = encode_record(&Record::Added { id, upload: upload.clone(), restore_rank });
         SpoolEntry {
             id,
             upload,
             outcome: Arc::default(),
+            restore_rank,
+            is_loaded: false,
             last_attempt: None,
             is_attempt_saved: true,
             is_acknowledged: false,
@@ -47,7 +54,7 @@ impl SpoolEntry {
 
     fn list_records(&self) -> impl Iterator<Item = Record> {
         let id = self.id;
-        [Record::Added { id, upload: self.upload.clone() }]
+        [Record::Added { id, upload: self.upload.clone(), restore_rank: self.restore_rank }]
             .into_iter()
             .chain(self.last_attempt.clone().map(|attempt| Record::Attempted { id, attempt }))
             .chain(self.is_acknowledged.then_some(Record::Acknowledged { id }))
@@ -100,14 +107,21 @@ impl SpoolState {
     pub fn new(records: Vec<Record>, max_disk_bytes: usize) -> SpoolState {
         let mut state = SpoolState { max_reserved_bytes: max_disk_bytes / 3, ..Default::default() };
         records.into_iter().for_each(|record| state.apply_record(record));
-        state.entries.values_mut().for_each(|entry| entry.is_attempt_saved = true);
+        for entry in state.entries.values_mut() {
+            (entry.is_attempt_saved, entry.is_loaded) = (true, true);
+        }
         state.file_end_id = state.next_id;
         state
     }
 
     /// Returns the entry of which `upload` is a retry, or else a new one. If the spool is full, it
     /// does not contain that entry. `retry_period` applies only to an upload without a time.
-    pub fn add_upload(&mut self, upload: Upload, retry_period: Duration) -> SpoolEntry {
+    pub fn add_upload(
+        &mut self,
+        upload: Upload,
+        retry_period: Duration,
+        restore_rank: u64,
+    ) -> SpoolEntry {
         let upload = Arc::new(upload);
         if let Some(entry) = self.ids.get(&RetryKey::new(&upload)).map(|id| &self.entries[id])
             && entry.upload.value == upload.value
@@ -116,12 +130,13 @@ impl SpoolState {
         {
             return entry.clone();
         }
-        let entry = SpoolEntry::new(self.next_id, upload.clone());
+        let restore_rank = Some(restore_rank);
+        let entry = SpoolEntry::new(self.next_id, upload.clone(), restore_rank);
         self.next_id += 1;
         if self.reserved_bytes + entry.reserved_bytes > self.max_reserved_bytes {
             return entry;
         }
-        self.apply_record(Record::Added { id: entry.id, upload });
+        self.apply_record(Record::Added { id: entry.id, upload, restore_rank });
         self.entries[&entry.id].clone()
     }
 
@@ -144,11 +159,11 @@ impl SpoolState {
     fn update_entries(&mut self, record: Record) -> Option<bool> {
         match record {
             Record::FormatVersion(_) => return Some(false),
-            Record::Added { id, upload } => {
+            Record::Added { id, upload, restore_rank } => {
                 self.next_id = self.next_id.max(id + 1);
                 self.ids.insert(RetryKey::new(&upload), id);
                 self.pending_times.insert((upload.unix_time_ms, id));
-                let entry = SpoolEntry::new(id, upload);
+                let entry = SpoolEntry::new(id, upload, restore_rank);
                 self.reserved_bytes += entry.reserved_bytes;
                 self.entries.insert(id, entry);
             }
@@ -236,7 +251,7 @@ mod tests {
     fn add_upload(state: &mut SpoolState, second: i64, is_arrival_time: bool, value: &str) -> u64 {
         let (station, token, value) = ("8812".into(), "token".into(), value.into());
         let upload = Upload { station, token, unix_time_ms: second * 1000, is_arrival_time, value };
-        state.add_upload(upload, Duration::from_secs(30)).id
+        state.add_upload(upload, Duration::from_secs(30), 0).id
     }
 
     #[test]

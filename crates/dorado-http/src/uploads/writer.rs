@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use dorado_client::{DEFAULT_TIMEOUT, Timestamp};
-use dorado_core::{Key, ValueHash};
-use dorado_node::{Condition, Node, RequestError, Write, WriteBase, WriteRequest};
+use dorado_core::{Key, ValueHash, reading_key::MAX_READINGS_PER_TIME, register::get_base};
+use dorado_node::{Condition, Node, RequestError, Write, WriteRequest};
 use dorado_readings::create_reading_key;
+use futures::{FutureExt, future::join};
 use serde::{Deserialize, Serialize};
 
-/// Different readings that one station may upload with one time.
-const MAX_READINGS_PER_TIME: i64 = 8;
+use super::key_selection::{Attempt, UploadHistory, select_key_index};
 
 /// An upload, whose time was fixed when it arrived. It has no `Debug`, as `token` is secret.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -22,16 +22,6 @@ pub struct Upload {
     pub value: String,
 }
 
-/// A write that may have been sent, and so may have taken effect.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Attempt {
-    /// The milliseconds from the upload's time to that of the key.
-    pub key_index: usize,
-    /// The formatted version of the tombstone that the key had before the write. Any other tombstone
-    /// is from a later delete.
-    pub tombstone: Option<String>,
-}
-
 /// Why an upload is not acknowledged.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum UploadError {
@@ -41,6 +31,13 @@ pub enum UploadError {
     NoFreeKey,
     #[error("the reading's key was deleted after an earlier attempt to write it")]
     Deleted,
+    /// The field is the first free key, in milliseconds after the upload's time.
+    #[error(
+        "the reading may have been stored and deleted, so it is set aside; see `dorado doctor`"
+    )]
+    Undecided(usize),
+    #[error("the upload waits until witnesses show that the spool is not from a backup")]
+    Unconfirmed,
     #[error("the upload waits until the spool can record its write: {0}")]
     Unrecorded(String),
 }
@@ -53,8 +50,8 @@ impl UploadError {
             UploadError::Request(error) => {
                 matches!(error, InvalidKey(_) | ValueTooLarge(_) | Forbidden(_) | Rejected(_))
             }
-            UploadError::NoFreeKey | UploadError::Deleted => true,
-            UploadError::Unrecorded(_) => false,
+            UploadError::NoFreeKey | UploadError::Deleted | UploadError::Undecided(_) => true,
+            UploadError::Unconfirmed | UploadError::Unrecorded(_) => false,
         }
     }
 }
@@ -62,12 +59,12 @@ impl UploadError {
 /// Writes at the upload's time, or at the first later millisecond that has no other reading.
 ///
 /// A logger's archive record and its live packet can have the same second, and both are
-/// acknowledged. A repeated upload finds its own bytes, and so is stored once. Each write follows
-/// a successful `record_attempt`, whose last argument is the `last_attempt` of the next call.
+/// acknowledged. A repeated upload finds its own bytes, and so is stored once. A write can take effect only
+/// after a successful `record_attempt`, whose last argument is the `last_attempt` of the next call.
 pub async fn write_upload<F: Future<Output = Result<(), UploadError>>>(
     node: &Node,
     upload: &Upload,
-    last_attempt: Option<Attempt>,
+    history: UploadHistory,
     record_attempt: impl Fn(Attempt) -> F,
 ) -> Result<(), UploadError> {
     let node = node.authorize(&upload.token).map_err(RequestError::from)?;
@@ -77,127 +74,51 @@ pub async fn write_upload<F: Future<Output = Result<(), UploadError>>>(
     };
     let keys: Vec<_> = (0..MAX_READINGS_PER_TIME).map_while(create_key).collect();
     let value = Bytes::from(upload.value.clone());
-    let read_keys = async || {
-        let bases = node.read_bases(&keys, DEFAULT_TIMEOUT).await?;
-        let value_hash = ValueHash::from_value(&value);
-        Ok::<_, UploadError>((order_key_indexes(&bases, value_hash, last_attempt.as_ref())?, bases))
-    };
-    let record_index = |key_index, bases: &[WriteBase]| {
-        record_attempt(Attempt { key_index, tombstone: format_tombstone(&bases[key_index]) })
-    };
-    // The first key is nearly always free, so its write starts before the read has shown that.
-    let mut read_result = None;
-    if let (None, Some(key)) = (&last_attempt, keys.first()) {
-        let approval = async {
-            let result = read_result.insert(read_keys().await);
-            match result {
-                Ok((indexes, bases)) if indexes.first() == Some(&0) => {
-                    if let Err(error) = record_index(indexes.remove(0), bases).await {
-                        *result = Err(error);
-                    }
-                    result.is_ok()
-                }
-                _ => false,
+    let value_hash = ValueHash::from_value(&value);
+    let is_new = history.last_attempt.is_none() && !history.is_restored;
+    // A competing write can take each key, and the first write can be for the wrong one.
+    for write_index in 0..=keys.len() {
+        let read_keys = async {
+            let bases = node.read_bases(&keys, DEFAULT_TIMEOUT).await?;
+            let key_index = select_key_index(&bases, value_hash, &history)?;
+            Ok::<_, UploadError>((key_index, bases[key_index]))
+        };
+        let selection = read_keys.shared();
+        let (key_index, condition) = match is_new {
+            // The first key is nearly always free, so its write starts before the read has shown that.
+            true if write_index == 0 && !keys.is_empty() => (0, Condition::IsAbsentOrEqual),
+            true => (selection.clone().await?.0, Condition::IsAbsentOrEqual),
+            // An earlier attempt may take effect, and be deleted, between the read and the write.
+            false => {
+                let (key_index, base) = selection.clone().await?;
+                let version = match base.entry.is_some_and(|entry| !entry.is_tombstone) {
+                    // With the base of an unwritten key, the write confirms the value and keeps its version.
+                    true => get_base(None, &Default::default()),
+                    false => base.version,
+                };
+                (key_index, Condition::HasBase(version))
             }
         };
-        let write = node.write_unless_occupied_if(key.clone(), &value, approval, DEFAULT_TIMEOUT);
-        if write.await? == Some(true) {
-            return Ok(());
+        let mut record_result = Ok(());
+        let approve = {
+            let (selection, record_result) = (selection.clone(), &mut record_result);
+            let (history, record_attempt) = (&history, &record_attempt);
+            move |min_counter| async move {
+                let selected = selection.await.ok().filter(|(index, _)| *index == key_index);
+                let Some((_, base)) = selected else { return false };
+                let attempt = history.create_attempt(key_index, &base, min_counter);
+                *record_result = record_attempt(attempt).await;
+                record_result.is_ok()
+            }
+        };
+        let write = Write { key: keys[key_index].clone(), value: Some(value.clone()) };
+        let write = node.write_upload(WriteRequest { write, condition }, approve, DEFAULT_TIMEOUT);
+        let (selected, result) = join(selection.clone(), write).await;
+        selected.and(record_result)?;
+        match result {
+            Err(RequestError::ConditionFailed { .. }) => {}
+            result => return Ok(result.map(drop)?),
         }
     }
-    let (key_indexes, bases) = match read_result {
-        Some(result) => result?,
-        None => read_keys().await?,
-    };
-    for key_index in key_indexes {
-        record_index(key_index, &bases).await?;
-        let key = keys[key_index].clone();
-        let is_written = match last_attempt {
-            None => node.write_unless_occupied(key, &value, DEFAULT_TIMEOUT).await?,
-            Some(_) => repeat_write(&node, key, &value, bases[key_index]).await?,
-        };
-        if is_written {
-            return Ok(());
-        }
-    }
-    Err(UploadError::NoFreeKey)
-}
-
-/// Writes after an attempt with an unknown outcome, if `key` still has `base` or already has `value`.
-/// Returns false if it has another value. After a delete it fails, and the next attempt reads `key` again.
-async fn repeat_write(
-    node: &Node,
-    key: Key,
-    value: &Bytes,
-    base: WriteBase,
-) -> Result<bool, RequestError> {
-    let write = Write { key, value: Some(value.clone()) };
-    let request = WriteRequest { write, condition: Condition::HasBase(base.version) };
-    match node.write(request, DEFAULT_TIMEOUT).await {
-        Err(RequestError::ConditionFailed { current: Some(_) }) => Ok(false),
-        result => result.map(|_| true),
-    }
-}
-
-fn format_tombstone(base: &WriteBase) -> Option<String> {
-    base.entry.filter(|entry| entry.is_tombstone).map(|entry| entry.version.to_string())
-}
-
-/// Returns the indexes of the `bases` without another value, in the order in which to write them.
-fn order_key_indexes(
-    bases: &[WriteBase],
-    value_hash: ValueHash,
-    last_attempt: Option<&Attempt>,
-) -> Result<Vec<usize>, UploadError> {
-    if let Some(attempt) = last_attempt
-        && let Some(tombstone) = bases.get(attempt.key_index).and_then(format_tombstone)
-        && Some(tombstone) != attempt.tombstone
-    {
-        return Err(UploadError::Deleted);
-    }
-    let get_hash = |index: usize| {
-        bases[index].entry.filter(|entry| !entry.is_tombstone).map(|entry| entry.value_hash)
-    };
-    let mut indexes: Vec<_> = (0..bases.len()).collect();
-    indexes.retain(|index| get_hash(*index).is_none_or(|hash| hash == value_hash));
-    // A delete may have freed an earlier key than the one that has this reading, or at which
-    // `last_attempt` can still take effect.
-    let attempted_index = last_attempt.map(|attempt| attempt.key_index);
-    indexes.sort_by_key(|index| (get_hash(*index).is_none(), Some(*index) != attempted_index));
-    Ok(indexes)
-}
-
-#[cfg(test)]
-mod tests {
-    use dorado_core::{Entry, Version, WriteId};
-
-    use super::*;
-
-    const VERSION: Version = Version { counter: 2, write_id: WriteId(7) };
-
-    /// Orders keys that are absent (`-`), deleted (`x`) or have a value, for the value `a`.
-    fn order_keys(states: &str, last_attempt: Option<Attempt>) -> Option<Vec<usize>> {
-        let create_base = |state: u8| {
-            let entry = Entry::new(VERSION, Some(&[state][..]).filter(|_| state != b'x'));
-            WriteBase { version: VERSION, entry: Some(entry).filter(|_| state != b'-') }
-        };
-        let bases: Vec<_> = states.bytes().map(create_base).collect();
-        order_key_indexes(&bases, ValueHash::from_value(b"a"), last_attempt.as_ref()).ok()
-    }
-
-    #[test]
-    fn key_with_the_value_comes_first_and_then_that_of_the_last_attempt() {
-        let attempt = Some(Attempt { key_index: 2, tombstone: None });
-        assert_eq!(order_keys("xb--", None).unwrap(), [0, 2, 3]);
-        assert_eq!(order_keys("xb--", attempt.clone()).unwrap(), [2, 0, 3]);
-        assert_eq!(order_keys("xb-a", attempt).unwrap(), [3, 2, 0]);
-    }
-
-    #[test]
-    fn only_a_tombstone_from_before_the_last_attempt_is_replaced() {
-        let create_attempt = |tombstone| Some(Attempt { key_index: 0, tombstone });
-        assert_eq!(order_keys("x-", create_attempt(Some(VERSION.to_string()))).unwrap(), [0, 1]);
-        assert_eq!(order_keys("x-", create_attempt(Some("0".repeat(32)))), None);
-        assert_eq!(order_keys("x-", create_attempt(None)), None);
-    }
+    Err(RequestError::Unavailable("write refused: its keys have competing writes".into()).into())
 }

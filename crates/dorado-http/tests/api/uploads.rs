@@ -1,7 +1,9 @@
 //! Station uploads.
 
 use dorado_client::{Client, ScanParameters, Timestamp};
-use dorado_http::{SpoolOptions, count_spooled_uploads};
+use dorado_http::{
+    SpoolOptions, count_spooled_uploads, count_undecided_uploads, get_undecided_path,
+};
 use dorado_net::{LoginRecord, Scope, StationLogin, StationLogins};
 use serde_json::json;
 use tempfile::TempDir;
@@ -24,14 +26,15 @@ struct Fixture {
     directory: TempDir,
 }
 
-/// Starts the listener of peer `index`, with the logins of `directory` and the spool `spool-{index}`.
+/// Starts a listener with the logins of `directory` and the spool `spool-{index}`. It runs on peer 0, to
+/// which a copy of `spool-0` belongs, except that `spool-1` is that of peer 1.
 async fn start_listener(cluster: &Cluster, directory: &TempDir, index: usize) -> Client {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let console = Client::new(listener.local_addr().unwrap(), "");
     let logins = StationLogins::new(directory.path().into());
     let path = directory.path().join(format!("spool-{index}"));
     let options = SpoolOptions { path, max_disk_bytes: 24_000 };
-    let node = cluster.peers[index].node.clone();
+    let node = cluster.peers[usize::from(index == 1)].node.clone();
     tokio::spawn(dorado_http::serve_uploads(
         listener,
         node,
@@ -243,6 +246,11 @@ async fn replay_after_a_crash_at_any_record_repeats_no_reading_and_undoes_no_del
 
     let contents = std::fs::read_to_string(get_path(0)).unwrap();
     let records: Vec<_> = contents.trim().lines().collect();
+    let read_base = async || {
+        let keys = vec!["8812/2027-01-07T15:00:00.001Z".into()];
+        fixture.cluster.get_client(0).read_bases(keys).await.unwrap().remove(0).base
+    };
+    let expected_base = read_base().await;
     // The first write is sent after the format version, the upload and its attempt.
     assert!(records.len() >= 7);
     for record_count in 3..=records.len() {
@@ -251,6 +259,7 @@ async fn replay_after_a_crash_at_any_record_repeats_no_reading_and_undoes_no_del
         start_listener(&fixture.cluster, &fixture.directory, record_count).await;
         wait_until("the spool is empty", async || count_spooled_uploads(&path).unwrap() == 0).await;
         assert_eq!(fixture.list_records().await, expected, "after {record_count} records");
+        assert_eq!(read_base().await, expected_base, "after {record_count} records");
     }
 }
 
@@ -334,29 +343,63 @@ async fn assert_replay_keeps_reading_deleted(remove_tombstone: impl AsyncFnOnce(
     start_listener(&fixture.cluster, &fixture.directory, 2).await;
     wait_until("the spool is empty", async || count_spooled_uploads(&path).unwrap() == 0).await;
     assert_eq!(fixture.list_records().await, expected, "the replay has stored a deleted reading");
+    let row = std::fs::read_to_string(get_undecided_path(&path)).unwrap();
+    let time = format!("2027-01-07T15:00:00.00{}Z", expected.len());
+    let expected_row = json!({"station": "8812", "time": time, "UV": 1});
+    assert_eq!(serde_json::from_str::<serde_json::Value>(&row).unwrap(), expected_row);
+    assert_eq!(count_undecided_uploads(&path).unwrap(), 1);
 }
 
-/// The key has the same state after a failed attempt and a purge of other keys.
-#[tokio::test]
-#[should_panic(expected = "the replay has stored a deleted reading")]
-async fn replay_undoes_no_delete_whose_tombstone_is_purged() {
-    assert_replay_keeps_reading_deleted(async |client, key| {
-        wait_until("the tombstone is purged", async || {
-            client.read_bases(vec![key.into()]).await.is_ok_and(|bases| !bases[0].has_tombstone)
-        })
-        .await;
+async fn wait_for_purge(client: &Client, key: &str) {
+    wait_until("the tombstone is purged", async || {
+        client.read_bases(vec![key.into()]).await.is_ok_and(|bases| !bases[0].has_tombstone)
     })
     .await;
 }
 
-/// The key has the same state after an attempt that lost to the put.
+/// With 11 holders the keys can be read, but no write is proposed.
 #[tokio::test]
-#[should_panic(expected = "the replay has stored a deleted reading")]
+async fn upload_that_is_refused_before_its_accept_records_no_attempt() {
+    let mut fixture = Fixture::start().await;
+    fixture.cluster.peers.truncate(11);
+    let update = format!("{UPDATE}&{LOGIN}&dateutc=2027-01-07+15:00:00&UV=1");
+    fixture.assert_reply(&update, "", 503, "ERROR").await;
+    let contents = std::fs::read_to_string(fixture.directory.path().join("spool-0")).unwrap();
+    assert!(contents.contains("added") && !contents.contains("attempted"), "{contents}");
+}
+
+/// The key has the same state after a failed attempt and a purge of other keys.
+#[tokio::test]
+async fn replay_undoes_no_delete_whose_tombstone_is_purged() {
+    assert_replay_keeps_reading_deleted(wait_for_purge).await;
+}
+
+/// The key has the same state if the attempt lost to another upload, which was deleted instead.
+#[tokio::test]
 async fn replay_undoes_no_delete_whose_tombstone_a_put_has_replaced() {
     assert_replay_keeps_reading_deleted(async |client, key| {
         client.put(key, "corrected").await.unwrap();
     })
     .await;
+}
+
+/// The spool and the key are the same if another peer has stored the deleted reading.
+#[tokio::test]
+#[should_panic(expected = "the replay has stored a deleted reading")]
+async fn replay_undoes_no_delete_after_an_unrecognized_restore() {
+    let fixture = Fixture::start().await;
+    let get_path = |name: &str| fixture.directory.path().join(name);
+    let update = format!("{UPDATE}&{LOGIN}&dateutc=2027-01-07+15:00:00&UV=1");
+    fixture.assert_reply(&update, "", 200, "success").await;
+    let contents = std::fs::read_to_string(get_path("spool-0")).unwrap();
+    let client = fixture.cluster.get_client(0);
+    client.delete("8812/2027-01-07T15:00:00.000Z").await.unwrap();
+    // The format version and the upload.
+    let (path, records) = (get_path("spool-2"), Vec::from_iter(contents.trim().lines().take(2)));
+    std::fs::write(&path, records.join("\n")).unwrap();
+    start_listener(&fixture.cluster, &fixture.directory, 2).await;
+    wait_until("the spool is empty", async || count_spooled_uploads(&path).unwrap() == 0).await;
+    assert_eq!(fixture.list_records().await, [""; 0], "the replay has stored a deleted reading");
 }
 
 #[tokio::test]

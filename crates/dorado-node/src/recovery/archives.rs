@@ -110,6 +110,11 @@ impl Recovery {
             let states = self.read_key_states(&inventory, keys).await?;
             report.merged_count += self.merge_keys(&inventory, &states, authority).await?;
             report.remaining_count += self.release_keys(&sources, &states).await?;
+            for state in states.iter().filter(|state| !state.is_expired()) {
+                let (archives, archived) = ((&sources, &inventory), state.as_archived_key());
+                report.remaining_count -=
+                    self.move_displaced_readings(archives, &state.key, archived, authority).await?;
+            }
             report.next_key.clone_from(&inventory.next_key);
             match inventory.next_key.filter(|key| Some(key) != sources.next_key.as_ref()) {
                 Some(start) if self.ring.runtime.now() < start_time + self.timeout / 2 => {

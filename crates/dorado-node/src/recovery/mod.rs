@@ -11,6 +11,7 @@ mod archives;
 mod cancellation;
 mod closure;
 mod declaration;
+mod displaced_readings;
 mod first_replacement;
 mod fragment_evidence;
 mod generations;

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use dorado_core::loss::ClosedLoss;
-use dorado_node::{ArchiveStatus, Node};
+use dorado_node::{ArchiveStatus, Condition, Node, WriteRequest};
 use futures::future::join;
 
 use crate::{
@@ -457,19 +457,81 @@ fn full_network_merges_its_archives() {
     });
 }
 
+fn format_reading_key(second: usize, millisecond: usize) -> String {
+    format!("8812/2027-01-07T15:00:{second:02}.{millisecond:03}Z")
+}
+
 /// Without the loss, the second upload would find the first and move to the next millisecond.
 #[test]
-#[should_panic(expected = "the first reading is only exportable")]
 fn upload_in_an_open_loss_displaces_no_archived_reading_of_its_time() {
+    // The archived values of each second, its writes in the open loss, and its expected values.
+    let cases: [(&[&str], &[&str], &[&str]); 8] = [
+        (&["a"], &["upload u"], &["u", "a"]),
+        (&["a", "b"], &["upload u"], &["u", "b", "a"]),
+        (&["a"], &["upload a"], &["a"]),
+        (&["a"], &["upload u", "upload a"], &["u", "a"]),
+        (&["a", "b"], &["upload b"], &["b", "a"]),
+        (&["a"], &["put p"], &["p"]),
+        (&["a"], &["import i"], &["i"]),
+        (&["a"], &["delete -", "upload u"], &["u"]),
+    ];
     run_outside_history(build_options(1000), async |cluster| {
-        let peer = fork_range(cluster).await;
-        let upload = async |node: Node| {
-            node.write_unless_occupied("before".into(), &"other".into(), STEP_TIMEOUT).await
-        };
-        cluster.run_request(peer, "upload", upload).await.unwrap();
+        let (holders, others) = start_range(cluster, 28).await;
+        for (second, (archived, _, _)) in cases.iter().enumerate() {
+            for (millisecond, value) in archived.iter().enumerate() {
+                let key = format_reading_key(second, millisecond);
+                write_value(cluster, holders[0], &key, Some(value)).await;
+            }
+        }
+        cluster.get_network().add_partition(&holders, &others);
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        let peer = others[0];
+        declare_loss(cluster, peer, 1, true).await;
+        for (second, (_, writes, _)) in cases.iter().enumerate() {
+            for write in *writes {
+                let (kind, value) = write.split_once(' ').unwrap();
+                let write = async move |node: Node| write_reading(node, second, kind, value).await;
+                cluster.run_request(peer, "write", write).await.unwrap();
+            }
+        }
+        cluster.get_network().remove_all_faults();
+        cluster.sleep(STEP_TIMEOUT / 2).await;
         merge_and_close(cluster, peer, 1).await;
+        // A repeated merge neither copies a moved reading nor undoes its delete.
+        assert_values(cluster, peer, &[(&format_reading_key(0, 1), Some("a"))]).await;
+        write_value(cluster, peer, &format_reading_key(0, 1), None).await;
+        cluster.merge_archives(peer, KeyInterval::default()).await.unwrap();
+
+        for (second, (_, _, expected)) in cases.iter().enumerate() {
+            for millisecond in 0..4 {
+                let value = expected.get(millisecond).filter(|_| (second, millisecond) != (0, 1));
+                let key = format_reading_key(second, millisecond);
+                assert_values(cluster, peer, &[(&key, value.copied())]).await;
+            }
+        }
         let exported = export_archives(cluster, peer).await;
-        let is_displaced = exported.iter().any(|write| write.0 == "before");
-        assert!(!is_displaced, "the first reading is only exportable");
+        let keys = Vec::from_iter(exported.into_iter().map(|write| write.0));
+        assert_eq!(keys, [5, 6, 7].map(|second| format_reading_key(second, 0)));
     });
+}
+
+/// Writes `value` at `second` as an upload, an import, a put or a delete does.
+async fn write_reading(
+    node: Node,
+    second: usize,
+    kind: &str,
+    value: &'static str,
+) -> Result<(), dorado_node::RequestError> {
+    let create_key = |millisecond| Key::from(format_reading_key(second, millisecond));
+    if kind == "upload" {
+        let (mut millisecond, value) = (0, value.into());
+        while !node.write_unless_occupied(create_key(millisecond), &value, STEP_TIMEOUT).await? {
+            millisecond += 1;
+        }
+        return Ok(());
+    }
+    let base = node.read_bases(&[create_key(0)], STEP_TIMEOUT).await?[0].version;
+    let condition = if kind == "import" { Condition::HasBase(base) } else { Condition::Always };
+    let write = Write { key: create_key(0), value: (kind != "delete").then(|| value.into()) };
+    node.write(WriteRequest { write, condition }, STEP_TIMEOUT).await.map(drop)
 }

@@ -1,8 +1,11 @@
 //! The progress and the cost of writers of one key.
 
 use dorado_core::register::MAX_PROMISE_COUNT;
-use dorado_node::{Condition, WriteRequest};
-use futures::future::{join, join_all};
+use dorado_node::{Condition, RequestError, WriteRequest};
+use futures::{
+    FutureExt,
+    future::{join, join_all},
+};
 
 use crate::fixture::*;
 
@@ -91,11 +94,15 @@ fn insert_takes_two_rounds_and_its_repetition_commits_nothing() {
 /// Runs an insert of `KEY` whose approval reads the key, as that of an upload does.
 async fn insert_after_read(cluster: &Cluster, peer: usize, is_approved: bool) -> Option<bool> {
     let insert = cluster.run_request(peer, "upload", async move |node| {
-        let approval = async {
-            node.read_bases(&[KEY.into()], STEP_TIMEOUT).await.unwrap();
-            is_approved
-        };
-        node.write_unless_occupied_if(KEY.into(), &"reading".into(), approval, STEP_TIMEOUT).await
+        let read = async { node.read_bases(&[KEY.into()], STEP_TIMEOUT).await.is_ok() }.shared();
+        let approve = async |_| read.clone().await && is_approved;
+        let write = Write { key: KEY.into(), value: Some("reading".into()) };
+        let request = WriteRequest { write, condition: Condition::IsAbsentOrEqual };
+        let write = node.write_upload(request, approve, STEP_TIMEOUT);
+        match join(read.clone(), write).await {
+            (true, Err(RequestError::ConditionFailed { current: None })) => Ok(None),
+            (_, result) => result.map(|_| Some(true)),
+        }
     });
     insert.await.unwrap()
 }

@@ -7,6 +7,7 @@ pub mod finding;
 mod machine;
 mod ranges;
 mod running;
+mod uploads;
 
 use std::{
     io::{self, Write},
@@ -59,6 +60,7 @@ pub async fn run_doctor(arguments: DoctorArguments) -> anyhow::Result<ExitCode> 
 async fn examine_peer(arguments: &NodeArguments, data_path: &Path) -> Vec<Finding> {
     let mut findings = vec![files::check_data_directory(data_path)];
     findings.extend(files::check_secrets(arguments, data_path));
+    findings.extend(uploads::check_undecided_uploads(data_path));
     // The first finding explains a lock file that this user cannot read.
     let Ok(pid) = find_running_peer(data_path) else { return findings };
     findings.push(machine::check_open_files(pid, arguments));

@@ -68,6 +68,11 @@ pub async fn close_loss(
         );
     } else if unreadable_count == 0 {
         println!("No loss is open.");
+        if merges_archives && key.is_none() {
+            // An earlier run may have stopped between its closure and its last merge.
+            let bounds = (interval.start.to_string(), interval.end.map(|end| end.to_string()));
+            merge_archives(client, &bounds).await.context("cannot finish an earlier merge")?;
+        }
     }
     ensure!(
         unreadable_count == 0,

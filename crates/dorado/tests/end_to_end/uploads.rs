@@ -10,7 +10,10 @@ use anyhow::ensure;
 use dorado_client::{PeerFile, Timestamp};
 use dorado_http::count_spooled_uploads;
 
-use crate::harness::*;
+use crate::{
+    harness::*,
+    restores::{back_up_peers, restore_peers},
+};
 
 pub fn send_upload(address: SocketAddr, query: &str) -> String {
     let mut stream = TcpStream::connect(address).unwrap();
@@ -152,4 +155,38 @@ async fn revoked_login_is_reported_by_the_list_the_log_the_metrics_and_the_docto
 
     drop(process);
     assert!(list_login("--data-dir peer-1").await["revoked"].is_null());
+}
+
+#[tokio::test]
+async fn spool_from_a_backup_undoes_no_delete_and_keeps_the_reading_importable() {
+    let mut cluster = Cluster::start(14, "--uploads 127.0.0.1:0").await;
+    let password = cluster.run_dorado("login add 8812 --cluster cluster").await.assert_success();
+    let data_directory = cluster.get_peer(0).data_dir;
+    let address = PeerFile::read(&data_directory).unwrap().uploads.unwrap();
+    cluster.kill_peers(9..14).await;
+    for hour in [15, 16] {
+        let login = format!("ID=8812&PASSWORD={}", password.trim());
+        let query = format!("{login}&realtime=1&dateutc=2020-1-7+{hour}:0:0&tempf=41.5&model=007a");
+        assert!(send_upload(address, &query).contains("has spooled"));
+    }
+    cluster.kill_peers([0]).await;
+    back_up_peers(&cluster, 1);
+    cluster.restart_peers([0, 9, 10, 11, 12, 13]).await;
+    wait_for_empty_spool(&data_directory).await;
+    let scan = "scan --station 8812 --format csv";
+    let full_table = cluster.run_dorado(scan).await.assert_success();
+    assert_eq!(full_table.lines().count(), 3, "{full_table}");
+    cluster.create_client(1).delete("8812/2020-01-07T15:00:00.000Z").await.unwrap();
+    let expected = cluster.run_dorado(scan).await.assert_success();
+
+    cluster.kill_peers([0]).await;
+    restore_peers(&cluster, 1);
+    cluster.restart_peers([0]).await;
+    wait_for_empty_spool(&data_directory).await;
+    assert_eq!(cluster.run_dorado(scan).await.assert_success(), expected);
+    let report = cluster.run_dorado("doctor --data-dir cluster/peer-0").await.stdout;
+    let report = String::from_utf8(report).unwrap();
+    assert!(report.contains("1 uploaded readings are set aside"), "{report}");
+    cluster.run_dorado("import cluster/peer-0/uploads.undecided.jsonl").await.assert_success();
+    assert_eq!(cluster.run_dorado(scan).await.assert_success(), full_table);
 }

@@ -59,7 +59,8 @@ impl Coordinator {
         let mut store_round = StoreRound::start(self, operation, authority, route, group);
         store_round.await_quorum(group).await?;
         let round_time = self.runtime.now() - start_time;
-        if let Some(approval) = group[0].approval.take() {
+        if let Some((counter_sender, approval)) = group[0].approval.take() {
+            let _ = counter_sender.send(descriptor.counters.choose_counter(0));
             if store_round.run_concurrently(group, approval).await != Ok(true) {
                 let write = &mut group[0];
                 let release = Rows(vec![(write.key.clone(), write.proposer.get_write_id())]);
@@ -172,7 +173,9 @@ impl Coordinator {
             let Some(chosen) = chosen else { continue };
             let write_id = write.proposer.get_write_id();
             write.is_key_lost = write.depends_on_lost_entry(chosen, &registers.route.descriptor);
-            let generate_id = || WriteId(self.runtime.generate_u64());
+            let generate_id = || {
+                WriteId(self.runtime.generate_u64()).with_upload_mark(write_id.has_upload_mark())
+            };
             write.decision = match write.is_key_lost {
                 true if write.proposer.has_proposal() => Some(Decision::Unknown),
                 true => Some(Decision::Failed(None)),

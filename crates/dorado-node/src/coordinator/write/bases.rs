@@ -39,7 +39,8 @@ impl Coordinator {
                 if let Ok(entries) = registers.read_entries(&group_keys).await {
                     for (write, entry) in group.drain(..).zip(entries) {
                         let version = get_base(entry.as_ref(), &route.descriptor.counters);
-                        bases.insert(write.key, WriteBase { version, entry });
+                        let purged_counter = route.descriptor.counters.purged;
+                        bases.insert(write.key, WriteBase { version, entry, purged_counter });
                     }
                     operation.progress.record_chunk();
                 }

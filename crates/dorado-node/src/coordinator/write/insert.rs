@@ -36,32 +36,27 @@ impl Coordinator {
         )
     }
 
-    /// Like [`Coordinator::insert_value`], but runs `approval` concurrently with the store round. Returns
-    /// `None`, and has no effect, if its output is false.
-    pub async fn insert_value_if(
+    /// Writes `request` as an upload. See [`crate::Node::write_upload`].
+    pub async fn write_upload<F: Future<Output = bool>>(
         self: &Arc<Self>,
-        key: Key,
-        value: &Bytes,
-        approval: impl Future<Output = bool>,
+        request: WriteRequest,
+        approve: impl FnOnce(u64) -> F,
         authority: &Authority,
         timeout: Duration,
-    ) -> Option<Result<bool, RequestError>> {
-        let write = Write { key, value: Some(value.clone()) };
-        if let Err(error) = self.validate_write(&write, authority) {
-            return Some(Err(error));
-        }
-        let request = WriteRequest { write, condition: Condition::IsAbsentOrEqual };
-        let (sender, receiver) = oneshot::channel();
-        let mut write = PendingWrite::new(0, request, WriteId(self.runtime.generate_u64()));
-        write.approval = Some(receiver);
+    ) -> WriteResult {
+        self.validate_write(&request.write, authority)?;
+        let write_id = WriteId(self.runtime.generate_u64()).with_upload_mark(true);
+        let mut write = PendingWrite::new(0, request, write_id);
+        let (counter_sender, counter_receiver) = oneshot::channel();
+        let (approval_sender, approval_receiver) = oneshot::channel();
+        write.approval = Some((counter_sender, approval_receiver));
         let send_approval = async {
-            let is_approved = approval.await;
-            // The write may have timed out.
-            let _ = sender.send(is_approved);
-            is_approved
+            // The write may time out before its store round ends, or during `approve`.
+            if let Ok(min_counter) = counter_receiver.await {
+                let _ = approval_sender.send(approve(min_counter).await);
+            }
         };
         let batch = Box::pin(self.run_batch(vec![write], vec![None], authority, timeout));
-        let (is_approved, mut results) = join(send_approval, batch).await;
-        is_approved.then(|| interpret_result(results.remove(0)))
+        join(send_approval, batch).await.1.remove(0)
     }
 }

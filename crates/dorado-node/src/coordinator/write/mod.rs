@@ -51,8 +51,9 @@ pub(super) struct PendingWrite {
     pub last_descriptor: Option<Arc<Descriptor>>,
     /// True if the write id has changed since the fragments were sent.
     has_new_id: bool,
-    /// Tells a write that is alone in its batch whether it may go on after its first store round.
-    approval: Option<oneshot::Receiver<bool>>,
+    /// After its first store round, a write that is alone in its batch sends the lowest counter that it can
+    /// propose, and receives whether it may go on.
+    approval: Option<(oneshot::Sender<u64>, oneshot::Receiver<bool>)>,
     /// True if the condition of the write cannot be decided, because its key was declared lost.
     is_key_lost: bool,
 }
@@ -140,7 +141,11 @@ impl Coordinator {
                 results[index] = Some(Err(error));
                 continue;
             }
-            let write_id = WriteId(self.runtime.generate_u64());
+            let mut write_id = WriteId(self.runtime.generate_u64());
+            if request.condition != Condition::Always {
+                write_id =
+                    write_id.with_upload_mark(request.condition == Condition::IsAbsentOrEqual);
+            }
             pending_writes.push(PendingWrite::new(index, request, write_id));
         }
         self.run_batch(pending_writes, results, authority, timeout).await

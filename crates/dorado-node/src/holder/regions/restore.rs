@@ -241,6 +241,10 @@ impl RegionStore {
         self.state.read().continuity.has_flagged
     }
 
+    pub fn get_flagged_rank(&self) -> u64 {
+        self.state.read().continuity.history.flagged_rank
+    }
+
     /// Returns why some regions are flagged, and how many of them have a slot.
     pub fn get_rollback(&self) -> Option<(Rollback, u64)> {
         let state = self.state.read();
