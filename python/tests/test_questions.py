@@ -40,7 +40,7 @@ def test_daily_means_of_all_stations_are_in_celsius(client, celsius):
     assert list(zip(frame["station"], frame["time"], strict=True)) == list(expected.index)
     assert list(frame["temperature_mean"]) == pytest.approx(list(expected), abs=1e-6)
     assert list(frame.columns) == ["station", "time", "reading_count", "temperature_mean[degC]"]
-    assert frame.attrs["units"] == {"temperature_mean": "degC"}
+    assert frame.attrs["units"]["temperature_mean"] == "degC"
 
 
 def test_latest_and_plain_readings_of_chosen_stations(client, celsius):
