@@ -1,6 +1,6 @@
 //! The status of a peer.
 
-use std::net::SocketAddr;
+use std::{collections::BTreeMap, net::SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -137,6 +137,10 @@ pub struct Status {
     pub repair_sent_bytes: u64,
     /// Bytes sent to other peers for rebalancing.
     pub rebalance_sent_bytes: u64,
+    /// Bytes of the requests and responses that it has queued for other peers, by kind of request.
+    /// The kinds are those of the peer-to-peer protocol, and may change with any release.
+    #[serde(default)]
+    pub request_sent_bytes: BTreeMap<String, u64>,
     /// The last error that made it reopen its store.
     pub last_store_failure: Option<String>,
 }

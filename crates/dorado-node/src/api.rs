@@ -206,6 +206,8 @@ pub struct NodeStatus {
     pub spare_update_bytes: u64,
     /// Bytes of fragments that it has sent to new spares, and to those that had fallen behind.
     pub spare_copy_bytes: u64,
+    /// Bytes of the requests and responses that it has queued for other peers, by kind of request.
+    pub request_sent_bytes: std::collections::BTreeMap<&'static str, u64>,
     /// Bytes of the files of its store.
     pub disk_bytes: u64,
     /// Ranges in which this peer holds a slot.

@@ -251,6 +251,7 @@ impl Node {
             client_space_bytes: peer.holder.measure_client_space(),
             spare_update_bytes,
             spare_copy_bytes,
+            request_sent_bytes: peer.rpc.sent_bytes.get_counts(),
             disk_bytes: usage.disk_bytes,
             range_count: totals.slot_count,
             region_count: totals.region_count - kept_spare_count,

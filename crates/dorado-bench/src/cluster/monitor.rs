@@ -72,6 +72,11 @@ impl Snapshot {
         self.peers.iter().map(|peer| &peer.status)
     }
 
+    /// Returns the same with the index of each peer.
+    pub fn list_indexed_statuses(&self) -> impl Iterator<Item = (usize, &Status)> {
+        self.peers.iter().map(|peer| (peer.process.0, &peer.status))
+    }
+
     /// Returns the resident memory of each peer.
     pub fn list_rss_bytes(&self) -> impl Iterator<Item = u64> {
         self.peers.iter().map(|peer| peer.usage.rss_bytes)

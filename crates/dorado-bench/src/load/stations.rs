@@ -85,6 +85,10 @@ pub struct Completion {
     pub lag_us: u32,
     /// The first attempt.
     pub first: Attempt,
+    /// The peer through which it entered. `None` if the generator could not send it.
+    pub peer_index: Option<u32>,
+    /// Its error, or the reason why its scan is incomplete.
+    pub error: Option<Box<str>>,
     /// The attempt that followed a failure.
     pub retry: Option<Attempt>,
     /// `None` for a write.
@@ -176,8 +180,10 @@ impl StationLoad {
             requests.into_iter().map(move |request| (start + request.time, request)),
             move |request| sender.clone().send_request(request),
             move |request, message| {
-                let first = rejecter.record_attempt(request, rejecter.fail_now(message));
-                Some(Completion { lag_us: first.latency_us, first, retry: None, scan: None })
+                let outcome = rejecter.fail_now(message);
+                let first = rejecter.record_attempt(request, &outcome);
+                let (lag_us, error) = (first.latency_us, outcome.failure.map(Into::into));
+                Some(Completion { lag_us, first, peer_index: None, error, retry: None, scan: None })
             },
         )
         .await;
@@ -198,14 +204,17 @@ impl StationLoad {
             }
             None => self.cluster.choose_peer(None),
         };
-        let (first, scan) = self.send_attempt(&peer, request, reading, reader.is_some()).await;
+        let (outcome, scan) = self.send_attempt(&peer, request, reading, reader.is_some()).await;
+        let first = self.record_attempt(request, &outcome);
         drop(reader);
         let mut retry = None;
         if !first.is_success {
             let other_peer = self.cluster.choose_peer(Some(&peer));
-            retry = Some(self.send_attempt(&other_peer, request, reading, false).await.0);
+            let (outcome, _) = self.send_attempt(&other_peer, request, reading, false).await;
+            retry = Some(self.record_attempt(request, &outcome));
         }
-        Some(Completion { lag_us, first, retry, scan: scan.map(Box::new) })
+        let (peer_index, error) = (Some(peer.entry.index as u32), outcome.failure.map(Into::into));
+        Some(Completion { lag_us, first, peer_index, error, retry, scan: scan.map(Box::new) })
     }
 
     /// Writes `reading`, or scans the request's station if there is none.
@@ -215,7 +224,7 @@ impl StationLoad {
         request: Request,
         reading: Option<Reading>,
         is_restarted_reader: bool,
-    ) -> (Attempt, Option<ScanDetails>) {
+    ) -> (Outcome, Option<ScanDetails>) {
         let attempt = async {
             match reading {
                 Some(reading) => (self.session.write_reading(&peer.client, reading).await, None),
@@ -223,12 +232,11 @@ impl StationLoad {
             }
         };
         // A client is on its peer's machine, so it does not wait for a peer that has gone silent.
-        let (outcome, details) = tokio::select! {
+        tokio::select! {
             biased;
             result = attempt => result,
             () = peer.wait_for_silence() => (self.fail_now("the peer has departed".into()), None),
-        };
-        (self.record_attempt(request, outcome), details)
+        }
     }
 
     async fn scan_station(
@@ -256,7 +264,7 @@ impl StationLoad {
         to_microseconds(time.saturating_sub(self.start + request.time))
     }
 
-    fn record_attempt(&self, request: Request, outcome: Outcome) -> Attempt {
+    fn record_attempt(&self, request: Request, outcome: &Outcome) -> Attempt {
         if let Some(message) = &outcome.failure {
             let mut failures = self.failures.lock();
             match request.kind {

@@ -1,14 +1,16 @@
 //! The main job: researchers scan stations while the stations append and the peers churn.
 
 mod audit;
+mod links;
 mod report;
+mod slowest;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use rand::{SeedableRng, rngs::StdRng};
 
-use self::report::MainJobReport;
+use self::{links::record_links, report::MainJobReport, slowest::SlowestReport};
 use crate::{
     clock::{Clock, parse_duration, parse_positive_duration},
     cluster::{
@@ -155,7 +157,7 @@ pub async fn run_main_job(
     let load = StationLoad::new(&plan, &session, &cluster, session.clock.now());
     let mut injector = Injector::new(&cluster, session.clock);
     injector.history = session.history.clone();
-    let (replies, churn, timeline) = tokio::join!(
+    let (replies, churn, timeline, links) = tokio::join!(
         load.with_readers(readers.clone()).send_requests(requests.clone()),
         injector.run_schedule(&schedule),
         record_timeline(
@@ -165,6 +167,7 @@ pub async fn run_main_job(
             Duration::ZERO,
             churn.get_storm_period()
         ),
+        record_links(&cluster, options.duration),
     );
     let reader_errors = match &readers {
         Some(readers) => readers.finish_restarts().await,
@@ -193,6 +196,8 @@ pub async fn run_main_job(
         preload_errors,
         settling_before,
         load: LoadReport::build(&plan, requests.iter().zip(&replies.completions)),
+        slowest: SlowestReport::build(&cluster, requests.iter().zip(&replies.completions)),
+        links: links?,
         request_failures: replies.failures,
         reader_errors,
         churn,

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use super::audit::AuditReport;
+use super::{audit::AuditReport, links::LinkReport, slowest::SlowestReport};
 use crate::{
     cluster::{
         monitor::{Health, Paths, Settling},
@@ -41,6 +41,10 @@ pub struct MainJobReport {
     pub settling_before: Settling,
     /// The latencies.
     pub load: LoadReport,
+    /// The latencies by class of peer, and the slowest requests.
+    pub slowest: SlowestReport,
+    /// The use of the links.
+    pub links: LinkReport,
     /// The failures of its attempts.
     pub request_failures: Failures,
     /// The restarts of readers that failed.
@@ -133,7 +137,7 @@ impl fmt::Display for MainJobReport {
         if !self.unresponsive_peers.is_empty() {
             writeln!(output, "unresponsive peers: {:?}", self.unresponsive_peers)?;
         }
-        write!(output, "{}", self.request_failures)?;
+        write!(output, "{}{}{}", self.links, self.slowest, self.request_failures)?;
         write_message_sections(
             output,
             &[

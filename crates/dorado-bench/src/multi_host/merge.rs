@@ -199,7 +199,14 @@ mod tests {
         let plan = build_plan(&[1.0]);
         let requests: Vec<Request> = plan.generate_requests().collect();
         let first = Attempt { latency_us: 50_000, is_success };
-        let completion = Some(Completion { lag_us: 0, first, retry: None, scan: None });
+        let completion = Some(Completion {
+            lag_us: 0,
+            first,
+            peer_index: None,
+            error: None,
+            retry: None,
+            scan: None,
+        });
         let build_record = |host_index| {
             let completions = vec![completion.clone(); requests.len()];
             let replies = Replies { completions, ..Replies::default() };

@@ -315,6 +315,8 @@ mod tests {
             Some(Completion {
                 lag_us: 0,
                 first: Attempt { latency_us: 1000, is_success },
+                peer_index: None,
+                error: None,
                 retry: (!is_success).then_some(Attempt { latency_us: 3000, is_success: is_scan }),
                 scan: is_scan.then(|| Box::new(details)),
             })

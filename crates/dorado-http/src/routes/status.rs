@@ -70,6 +70,9 @@ pub fn read_status(node: &Node) -> Status {
         foreground_sent_bytes: get_sent_bytes(TrafficClass::Foreground),
         repair_sent_bytes: get_sent_bytes(TrafficClass::Repair(Risk::Low)),
         rebalance_sent_bytes: get_sent_bytes(TrafficClass::Rebalance),
+        request_sent_bytes: (status.request_sent_bytes.iter())
+            .map(|(name, byte_count)| (name.to_string(), *byte_count))
+            .collect(),
         last_store_failure: status.last_store_failure.as_ref().map(ToString::to_string),
     }
 }

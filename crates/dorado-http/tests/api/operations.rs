@@ -92,6 +92,7 @@ async fn status_and_metrics_count_requests() {
     assert_eq!(status["rebalance_sent_bytes"], 0);
     assert!(status["degraded_range_count"].is_u64() && status["repair_sent_bytes"].is_u64());
     assert!(status["foreground_sent_bytes"].as_u64() >= Some(1300), "{status}");
+    assert!(status["request_sent_bytes"]["StoreFragments"].as_u64() >= Some(1300), "{status}");
     assert!(status["peer_sent_bytes"].as_u64() > status["foreground_sent_bytes"].as_u64());
 
     let metrics = client.get_metrics().await.unwrap();

@@ -36,7 +36,9 @@ fn serve_now<M: Message>(
 }
 
 pub async fn dispatch_request(peer: &Peer, sender: PeerId, request: Bytes) -> Bytes {
-    let outcome = match Request::decode(&request) {
+    let decoded = Request::decode(&request);
+    let name = decoded.as_ref().ok().filter(|_| sender != peer.rpc.peer_id).map(Request::get_name);
+    let outcome = match decoded {
         Ok(Request::Peer(request)) => dispatch_peer_request(peer, request).await,
         // Revoked peers accept each other, and would otherwise go on with a range among themselves.
         Ok(Request::Range(..)) if peer.rpc.get_revocation_refusal().is_some() => {
@@ -53,10 +55,12 @@ pub async fn dispatch_request(peer: &Peer, sender: PeerId, request: Bytes) -> By
         Err(refusal) => Err(refusal),
     };
     drop(request);
-    match peer.holder.wait_for_commit(outcome).await {
+    let response = match peer.holder.wait_for_commit(outcome).await {
         Ok(response) => response,
         Err(refusal) => wire::encode(&Err::<(), _>(refusal)),
-    }
+    };
+    name.into_iter().for_each(|name| peer.rpc.sent_bytes.record_message(name, response.len()));
+    response
 }
 
 async fn dispatch_peer_request(peer: &Peer, request: PeerRequest) -> Outcome<Bytes> {

@@ -113,7 +113,10 @@ impl Rpc {
         let span = progress.as_mut().and_then(Progress::start_call_span);
         let response = match destination.peer == Some(self.peer_id) {
             true => self.call_locally(request),
-            false => self.transport.call(destination, class, request, progress.clone()),
+            false => {
+                self.sent_bytes.record_message(M::NAME, request.len());
+                self.transport.call(destination, class, request, progress.clone())
+            }
         };
         let rpc = self.clone();
         let start = self.runtime.now();

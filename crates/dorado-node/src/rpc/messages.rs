@@ -75,6 +75,7 @@ pub enum Refusal {
 
 /// A request whose response is an encoded `Result<Self::Response, Refusal>`.
 pub trait Message {
+    const NAME: &str;
     type Response: Serialize + DeserializeOwned + Send + 'static;
 }
 
@@ -94,6 +95,14 @@ enum RequestKind {
 }
 
 impl Request {
+    /// Returns the name of the request's type.
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Request::Peer(request) => request.get_name(),
+            Request::Range(_, request) => request.get_name(),
+        }
+    }
+
     /// Decodes a request, or returns the refusal that answers it.
     pub fn decode(message: &Bytes) -> Result<Request, Refusal> {
         wire::decode(message).map_err(|error| match wire::decode_prefix(message) {
@@ -122,6 +131,10 @@ macro_rules! define_requests {
         impl $name {
             /// The number of requests that this release knows. A new one is appended.
             pub const VARIANT_COUNT: u32 = [$(stringify!($request)),*].len() as u32;
+
+            fn get_name(&self) -> &'static str {
+                match self { $($name::$request(_) => $request::NAME,)* }
+            }
         }
         #[cfg(test)]
         impl ListMessages for $name {
@@ -130,7 +143,10 @@ macro_rules! define_requests {
             }
         }
         $(
-            impl Message for $request { type Response = $response; }
+            impl Message for $request {
+                const NAME: &str = stringify!($request);
+                type Response = $response;
+            }
             impl From<$request> for $name {
                 fn from(request: $request) -> $name { $name::$request(request) }
             }

@@ -5,6 +5,7 @@ mod call;
 pub mod messages;
 mod operation;
 mod reply;
+mod sent_bytes;
 #[cfg(test)]
 mod wire_format;
 
@@ -41,6 +42,7 @@ pub struct Rpc {
     pub peer_id: PeerId,
     pub runtime: Arc<dyn Runtime>,
     pub timing: Arc<Timing>,
+    pub sent_bytes: sent_bytes::SentBytes,
     transport: Arc<dyn Transport>,
     health: Mutex<PeerHealth>,
     revocation_refusal: Mutex<Option<(SocketAddr, CallError, u64)>>,
@@ -61,6 +63,7 @@ impl Rpc {
             runtime: environment.runtime.clone(),
             transport: environment.transport.clone(),
             health: Mutex::new(PeerHealth::new(timing.clone())),
+            sent_bytes: Default::default(),
             revocation_refusal: Mutex::default(),
             revocations,
             timing,

@@ -17,7 +17,7 @@ use anyhow::Result;
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use tokio::runtime::{self, Runtime};
 
-use super::{HomeKind, Link, Router, delay, nat_pmp};
+use super::{HomeKind, Link, QueueCounters, Queues, Router, delay, nat_pmp};
 use crate::cluster::firewall::run_program;
 
 /// Half of the round trip of a `home` link.
@@ -114,6 +114,11 @@ impl Home {
             run_in(None, &format!("nft add rule ip internet forward {rule}"))?;
         }
         delay::start_delay(self.index, ONE_WAY_DELAY)
+    }
+
+    /// Returns the state of the queue of the home's uplink.
+    pub fn read_upload_queue(&self) -> Result<QueueCounters> {
+        Queues::read(Some(&self.edge_namespace))?.get_counters("wan")
     }
 
     /// Makes the internet drop, or forward again, every packet from and to this home. Unlike

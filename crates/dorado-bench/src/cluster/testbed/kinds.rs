@@ -1,5 +1,7 @@
 //! The routers and links that the peers of a testbed have.
 
+use std::fmt;
+
 use clap::ValueEnum;
 
 /// Of every 7 peers of the `field` setting, 2 are reachable, 4 are behind cone NATs and 1 is behind
@@ -39,6 +41,14 @@ pub struct HomeKind {
     pub router: Router,
     /// `None` for a link without a limit or a delay.
     pub link: Option<Link>,
+}
+
+/// The upload rate in Mbit/s and the router. The names sort by rate.
+impl fmt::Display for HomeKind {
+    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.link.iter().try_for_each(|link| write!(output, "{:>3} ", link.upload_mbit))?;
+        output.write_str(&format!("{:?}", self.router).to_lowercase())
+    }
 }
 
 /// A named network.

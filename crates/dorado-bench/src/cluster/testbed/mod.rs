@@ -6,6 +6,7 @@ mod delay;
 mod home;
 mod kinds;
 mod nat_pmp;
+mod queues;
 
 use std::{
     ffi::OsStr,
@@ -24,6 +25,7 @@ use self::home::{PEER_PORT, run_in};
 pub use self::{
     home::Home,
     kinds::{HomeKind, Link, Router, TestbedOptions},
+    queues::{QueueCounters, Queues},
 };
 use super::{
     ClusterOptions, READY_TIMEOUT,
