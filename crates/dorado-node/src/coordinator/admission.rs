@@ -1,7 +1,8 @@
 //! Asks a range's holders for [admission](dorado_core::admission) before fragments are sent to them.
 //!
-//! That costs a round trip, so a peer asks only while its clients write in bulk, or after a holder has
-//! refused it. Deletes never wait.
+//! That costs a round trip, so each peer has an allowance of writes that need no grant, unless a holder
+//! has lacked space. Only those writes use it up, so a bulk load does not delay a station on the same
+//! peer. Deletes never wait.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -22,8 +23,8 @@ use crate::{
     rpc::{Encoded, FULL_STORAGE_ADVICE, Operation, messages::RequestAdmission},
 };
 
-/// Clients write in bulk once they exceed this rate by this burst. Both count the bytes of one slot,
-/// which are about a tenth of those of the values.
+/// The rate and the burst of the allowance, beyond which clients write in bulk. Both count the bytes of
+/// one slot, which are about a tenth of those of the values.
 const BULK_BYTES_PER_SECOND: f64 = 12_500.0;
 const BULK_BURST: Duration = Duration::from_secs(10);
 /// A batch of several writes is bulk in any case if it adds this much to a slot. Otherwise the bursts of
@@ -42,9 +43,9 @@ type SharedGrant = Arc<tokio::sync::Mutex<Option<(Admission, Instant)>>>;
 
 #[derive(Default)]
 pub struct AdmissionGate {
-    /// When the writes so far would end at `BULK_BYTES_PER_SECOND`.
+    /// When the writes without a grant would end at `BULK_BYTES_PER_SECOND`.
     drain_time: Instant,
-    /// Until then every put needs admission, because one was delayed or refused.
+    /// Until then every put needs admission, because one was refused for lack of space.
     restriction_end: Instant,
     grants: Vec<(RangeId, SharedGrant)>,
 }
@@ -77,7 +78,8 @@ impl Coordinator {
     ) -> WriteResult {
         let slot_bytes = estimate_slot_growth(&request.write, authority);
         if self.needs_admission(slot_bytes, false) {
-            let grant = self.wait_for_grant(&request.write.key, slot_bytes, slot_bytes, timeout);
+            let key = &request.write.key;
+            let grant = self.wait_for_grant(key, slot_bytes, slot_bytes, true, timeout);
             Box::pin(grant).await?;
         }
         self.write_key(request, authority, timeout).await
@@ -113,23 +115,30 @@ impl Coordinator {
         results.into_iter().map(|(_, result)| result).collect()
     }
 
-    /// Counts `slot_bytes` towards this peer's write rate, and returns true if they need admission.
+    /// Returns true if `slot_bytes` need a grant. Otherwise it takes them from the allowance.
     fn needs_admission(&self, slot_bytes: u64, is_bulk: bool) -> bool {
+        slot_bytes > 0
+            && self.ring.is_initialized()
+            && (is_bulk || self.ring.has_recent_space_refusal() || !self.take_allowance(slot_bytes))
+    }
+
+    /// Takes `slot_bytes` from the allowance and returns true, if it has that many.
+    fn take_allowance(&self, slot_bytes: u64) -> bool {
         let now = self.runtime.now();
         let duration = Duration::from_secs_f64(slot_bytes as f64 / BULK_BYTES_PER_SECOND);
         let mut gate = self.admission_gate.lock();
-        gate.drain_time = (gate.drain_time.max(now) + duration).min(now + 2 * BULK_BURST);
-        let is_restricted = gate.drain_time > now + BULK_BURST || now < gate.restriction_end;
-        drop(gate);
-        slot_bytes > 0
-            && (is_bulk || is_restricted || self.ring.has_recent_space_refusal())
-            && self.ring.is_initialized()
+        let drain_time = gate.drain_time.max(now) + duration;
+        let is_allowed = drain_time <= now + BULK_BURST && now >= gate.restriction_end;
+        if is_allowed {
+            gate.drain_time = drain_time;
+        }
+        is_allowed
     }
 
-    /// Makes any write above the rate count as bulk. The bursts of many peers have added up on a holder.
-    pub(super) fn forfeit_burst(&self) {
-        let mut gate = self.admission_gate.lock();
-        gate.drain_time = gate.drain_time.max(self.runtime.now() + BULK_BURST);
+    /// Empties the allowance for a `backlog_period`. Those of many peers have added up on a holder.
+    pub(super) fn suspend_allowance(&self) {
+        let drain_time = self.runtime.now() + BULK_BURST + self.timing.backlog_period;
+        self.admission_gate.lock().drain_time = drain_time;
     }
 
     fn find_cached_descriptor(&self, key: &Key) -> Option<Arc<Descriptor>> {
@@ -185,7 +194,7 @@ impl Coordinator {
             return (Vec::new(), remainder);
         }
         let total_bytes = writes.iter().map(get_size).sum();
-        let grant = self.wait_for_grant(&key, required_bytes, total_bytes, timeout).await;
+        let grant = self.wait_for_grant(&key, required_bytes, total_bytes, false, timeout).await;
         let mut results = Vec::new();
         let mut error = grant.clone().err();
         if let Ok(granted_bytes) = grant {
@@ -233,12 +242,14 @@ impl Coordinator {
     }
 
     /// Waits until the range of `key` admits `required_bytes`. Returns the bytes that may be added to
-    /// each slot, up to `requested_bytes`.
+    /// each slot, up to `requested_bytes`. If it `uses_allowance`, a backlog delays it only until that
+    /// has `required_bytes`.
     async fn wait_for_grant(
         self: &Arc<Self>,
         key: &Key,
         required_bytes: u64,
         requested_bytes: u64,
+        uses_allowance: bool,
         timeout: Duration,
     ) -> Result<u64, RequestError> {
         let deadline = self.runtime.now() + timeout;
@@ -269,7 +280,11 @@ impl Coordinator {
             };
             drop(grant);
             let now = self.runtime.now();
-            self.admission_gate.lock().restriction_end = now + self.timing.backlog_lifetime;
+            if refusal != Admission::Backlogged {
+                self.admission_gate.lock().restriction_end = now + self.timing.backlog_lifetime;
+            } else if uses_allowance && self.take_allowance(required_bytes) {
+                return Ok(required_bytes);
+            }
             if now + self.timing.admission_retry_delay >= deadline {
                 return Err(create_refusal(refusal));
             }

@@ -109,7 +109,14 @@ impl Holder {
 
     /// Returns the bytes that must reach a spare before bulk writes to `rectangle`, and their limit.
     pub fn measure_spare_backlog(&self, rectangle: &Rectangle) -> (u64, u64) {
-        self.regions.measure_spare_backlog(rectangle, self.get_spare_ratio() >= 1.0, &self.timing)
+        let expects_spares = self.get_spare_ratio() >= 1.0;
+        let (backlog_bytes, limit_bytes) =
+            self.regions.measure_spare_backlog(rectangle, expects_spares, &self.timing);
+        // A load moves slots to peers whose spares have confirmed nothing yet, and three such holders
+        // would set its rate.
+        let upload_rate = self.config.upload_bytes_per_second.unwrap_or(0);
+        let min_limit_bytes = upload_rate as f64 * self.timing.overrun_period.as_secs_f64();
+        (backlog_bytes, limit_bytes.max(min_limit_bytes as u64))
     }
 
     pub fn handle_request_admission(

@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use dorado_core::{quorum::SLOT_COUNT, retention::RetentionPolicy};
 use dorado_node::{NodeStatus, RequestError};
-use dorado_sim::{Fill, LinkOptions};
+use dorado_sim::{FaultId, Fill, LinkOptions};
 use futures::future::{join_all, select};
 
 use crate::{fixture::*, repair_progress::build_limited_options};
@@ -88,6 +88,63 @@ fn large_batch_for_an_unavailable_range_takes_one_timeout() {
         assert!(request.await.unwrap().into_iter().all(is_unavailable));
         let duration = cluster.get_time() - start_time;
         assert!(duration < 8 * FAILURE_TIMEOUT, "the batch took {duration:?}");
+    });
+}
+
+fn block_spare_updates(cluster: &Cluster) -> FaultId {
+    block_requests(
+        cluster,
+        |_, request| matches!(request, RangeRequest::UpdateSpare(update) if !update.rows.0.is_empty()),
+    )
+}
+
+fn build_large_write(cluster: &Cluster, name: &str, index: usize) -> Write {
+    let key = format!("{KEY}/{name}/{index:03}").into();
+    Write { key, value: Some(cluster.generate_value(100_000)) }
+}
+
+/// Sends a batch of `value_count` values through `peer`, and counts those that were not backlogged.
+async fn count_admitted_values(cluster: &Cluster, peer: usize, value_count: usize) -> usize {
+    let writes = Vec::from_iter((0..value_count).map(|i| build_large_write(cluster, "load", i)));
+    let request = cluster.write_batch_with_timeout(peer, writes, 2 * FAILURE_TIMEOUT);
+    let mut results = request.await.unwrap();
+    results.retain(|result| *result != Err(RequestError::Backlogged));
+    assert!(results.iter().all(Result::is_ok), "{results:?}");
+    results.len()
+}
+
+#[test]
+fn holder_without_a_history_admits_what_its_uplink_copies_in_a_second() {
+    let configure_node = build_options(1000).configure_node;
+    let options = ClusterOptions {
+        configure_node: Arc::new(move |config| {
+            configure_node(config);
+            config.upload_bytes_per_second = Some(600_000);
+        }),
+        ..ClusterOptions::default()
+    };
+    run_script(options, async |cluster| {
+        cluster.start_network(28).await.unwrap();
+        wait_for_spare_count(cluster, SLOT_COUNT).await;
+        wait_until_stable(cluster).await;
+        let fault = block_spare_updates(cluster);
+        let value_count = count_admitted_values(cluster, 0, 90).await;
+        assert!((55..=70).contains(&value_count), "{value_count} values of 10 KB for each slot");
+        cluster.get_network().remove_fault(fault);
+    });
+}
+
+/// A refusal once made every put of its peer ask for a grant, and each further refusal renewed that.
+#[test]
+fn station_keeps_writing_through_a_peer_whose_bulk_load_is_backlogged() {
+    run_on_range(28, async |cluster, _, others| {
+        let fault = block_spare_updates(cluster);
+        assert!(count_admitted_values(cluster, others[0], 60).await < 60);
+        // These exceed the burst, so the last ones wait for the rate.
+        for index in 0..16 {
+            cluster.write(others[0], build_large_write(cluster, "live", index)).await.unwrap();
+        }
+        cluster.get_network().remove_fault(fault);
     });
 }
 

@@ -240,7 +240,7 @@ impl<'a> StoreRound<'a> {
             return Ok(());
         };
         if matches!(event, RoundEvent::Answer(_, StoreReply { is_overrun: true, .. })) {
-            self.coordinator.forfeit_burst();
+            self.coordinator.suspend_allowance();
         }
         match event {
             RoundEvent::Answer(index, StoreReply { promises: Some(promises), .. }) => {
