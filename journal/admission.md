@@ -66,3 +66,22 @@ storage has left.
 - During a load and a storm, only 60 to 85% of the bytes are confirmed by a spare. That figure starts at 0 in each epoch, so it is a lower bound.
 - The parts of a split inherit their spares, so some peers have 9 MB of them while the median has 1 MB. Those fill first.
 - The cost in put throughput is not measured. A bulk writer asks each range once per T/3.
+
+## Stations waited behind a finished load
+
+In `field`, up to 184 writes of a run reached the benchmark's timeout of 60 s. A trace of 35 peers had 5,656 refusals for 972 grants, at the design load,
+which is 60% of the rate that needs no grant. A refusal during the preload made every put of its peer ask for 20 T, and each further refusal renewed that.
+Three holders with full 5 Mbit/s uplinks are always backlogged, so it never ended, and the client repeated the put.
+
+| Option | Verdict |
+| --- | --- |
+| A refusal only takes the burst | Reasoned: at 60% of the rate most puts then ask, and their refusals take the burst again. |
+| No memory of a refusal, and every write counts against the rate | Reasoned: an import would still delay the station on its peer. |
+| An allowance that only ungranted writes use, and for which a refused put may wait | Chosen. No timeout in a run that had 97, and the median write took 0.45 s instead of 11. |
+
+The cost is that a bulk writer of single puts keeps 125 KB/s however backlogged the holders are. Many of them are stopped by the holders' overrun signal,
+which now empties the allowance for 2 T.
+
+The slow preload had another cause. A load moves slots to peers whose spares have confirmed nothing, so their limit was 256 KiB, divided among 32 writers:
+the median grant was 7 KB, or one value. The limit is now at least T/3 of the uplink. On a loaded machine, one `home` preload then took 19 s (24 s before, on a quiet one). In `field` it took
+66 s instead of 34, probably because the slow peers took their limit of 20 Mbit/s for their uplink.
