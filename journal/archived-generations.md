@@ -69,9 +69,30 @@ It has two stated exceptions. Both need two runs of `close-loss` at once:
 - Deleting a whole row also deleted the fragments of a newer write whose entries were on absent peers. Deletion now names a write id.
 - 13 scenarios failed at first, because `stored_bytes` left out the archived fragments. The simulator compares it with the disk.
 
+## A full network
+
+A merge was admitted as a client's write. On 22 full real peers `declare-lost` failed four times, `close-loss` six times, and 681 of 833 values
+stayed unreadable. The space class was only one of three causes:
+
+| Cause | Fix |
+| --- | --- |
+| The archives had the space for clients. | A store round says that it is a merge, which a holder accepts only with an operator's credential. It skips the slot limit, has the class of repair, and a refusal evicts spares. |
+| Archives can take 80% of the capacity, so no class has space for a second copy. | When the holders are full, the range splits at the first unmerged key, the part before it is closed, and its archived rows are deleted. `close-loss` also finishes each loss before it merges the next. |
+| A full peer moves its rows one step for each request, which took longer than the installation's timeout. | The installation and the search for archives repeat their request while a peer answers that it is full, for up to 20 T. |
+
+The first plan was to delete each key's archived fragments once it is merged, while the loss is open. It was dropped unbuilt. The entries must
+stay, because an absent one shows a delete, and they are most of the bytes of small readings. A write in the open loss would also destroy a
+merged value that is exportable otherwise. Closing a prefix needs no new rule: a split and a closure are existing decrees, and the model is
+about one key. Its cost is that a failed `close-loss` may have closed some keys, whose archives on absent peers are then `late`.
+
+A holder refuses a batch as a whole, and one page can exceed its free space. So the batches of a request double from one write.
+Each refusal costs one timeout.
+
+Deletes and expiry never needed client space, and the survivors of `accept-restore` keep their rows in place.
+
 ## Limits
 
 - The copy holds the lock of the regions.
-- A merge needs room for a client's write beside the archive, so a full network refuses it. On 22 full real peers, `declare-lost` also failed
-  four times. A fix would admit merges in the space class of repair, and delete each key's archived fragments once it is merged.
+- `restore-archive` writes as a client, so a full network needs `discard-archive` first.
+- A merge closes only the ranges of one generation for space. Overlapping hash partitions of several generations need space for the others.
 - Archives are neither repaired, scrubbed nor handed off by `leave`.

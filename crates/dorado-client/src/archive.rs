@@ -1,6 +1,5 @@
 //! The requests for the archived writes of superseded generations, and their bodies.
 
-use bytes::Bytes;
 use hyper::Method;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -22,10 +21,12 @@ impl Client {
         &self,
         start: &str,
         end: Option<&str>,
+        closure: Option<&MergeClosure>,
     ) -> Result<ArchiveMergeReport, ClientError> {
         let mut query = vec![("start", start.to_owned())];
         query.extend(end.map(|end| ("end", end.to_owned())));
-        self.post_discard("/v1/admin/archive/merge", &query, Bytes::new()).await
+        let body = serde_json::to_vec(&closure).expect("a closure has only strings and numbers");
+        self.post_discard("/v1/admin/archive/merge", &query, body.into()).await
     }
 
     /// Deletes the archived writes with these `names`, and returns how many it found.
@@ -58,6 +59,18 @@ pub struct ArchiveMergeReport {
     pub remaining_count: usize,
     /// The `start` of the next request, or null once the interval is merged.
     pub next_key: Option<String>,
+}
+
+/// Lets a merge close the loss for the keys that it has merged, if the holders have no space for more.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MergeClosure {
+    /// The first key of the loss. Every key from there to the request's `start` must have been merged.
+    pub start: String,
+    /// The generation of the ranges that may be closed.
+    pub generation: u32,
+    /// The date that scans report, in seconds since 1970.
+    pub unix_time_s: u32,
 }
 
 /// A write in a superseded generation.

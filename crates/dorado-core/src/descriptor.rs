@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Contact, Entry, HashInterval, Incarnation, KeyInterval, PeerId, Rectangle, loss::ClosedLoss,
-    purge::PurgeCounters, quorum::SLOT_COUNT, retention::Cutoffs,
+    Contact, Entry, HashInterval, Incarnation, Key, KeyInterval, PeerId, Rectangle,
+    loss::ClosedLoss, purge::PurgeCounters, quorum::SLOT_COUNT, retention::Cutoffs,
 };
 
 /// Orders the descriptors that have owned a key. The first descriptor has epoch 1.
@@ -181,6 +181,12 @@ impl Descriptor {
     /// Returns true unless the range has an open loss of which `loss` is only a part.
     pub fn can_close_loss(&self, loss: &ClosedLoss) -> bool {
         !self.has_open_loss || loss.interval.contains_interval(&self.interval)
+    }
+
+    /// Returns the key at which the range must split, if `loss` is only the first part of its open loss.
+    pub fn find_closure_split_key<'a>(&self, loss: &'a ClosedLoss) -> Option<&'a Key> {
+        let is_prefix = self.has_open_loss && loss.interval.contains_key(&self.interval.start);
+        loss.interval.end.as_ref().filter(|end| is_prefix && self.interval.contains_key(end))
     }
 
     /// Returns true if a proposer saw every named holder synced.

@@ -163,6 +163,8 @@ define_timing!(timeout =>
     offer_duration: timeout * 2,
     /// How often the closing of a loss asks whether the ranges have decided it.
     closure_poll_interval: timeout / 12,
+    /// How long a declaration or a merge of archives waits for full peers to free space.
+    recovery_space_timeout: timeout * 20,
     /// How often a peer tells the holders of a range that it has an archive of it.
     archive_registration_interval: timeout * 20,
 

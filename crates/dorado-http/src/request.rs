@@ -31,6 +31,12 @@ pub struct ApiRequest {
     pub body: RequestBody,
 }
 
+fn parse_json<T: DeserializeOwned>(body: &[u8], name: &str) -> Result<T, ApiError> {
+    serde_json::from_slice(body).map_err(|error| {
+        ErrorCode::InvalidBody.with_message(format!("body is not {name}: {error}"))
+    })
+}
+
 impl ApiRequest {
     /// Returns the key in the path.
     pub fn parse_key(&self) -> Result<Key, ApiError> {
@@ -39,10 +45,16 @@ impl ApiRequest {
 
     /// Reads a JSON body. `name` is what it should be, for the error message.
     pub async fn read_json<T: DeserializeOwned>(&mut self, name: &str) -> Result<T, ApiError> {
+        parse_json(&self.body.read_to_end(JSON_LIMIT, self.timeout).await?, name)
+    }
+
+    /// Does the same, and returns `None` for an empty body.
+    pub async fn read_optional_json<T: DeserializeOwned>(
+        &mut self,
+        name: &str,
+    ) -> Result<Option<T>, ApiError> {
         let body = self.body.read_to_end(JSON_LIMIT, self.timeout).await?;
-        serde_json::from_slice(&body).map_err(|error| {
-            ErrorCode::InvalidBody.with_message(format!("body is not {name}: {error}"))
-        })
+        if body.is_empty() { Ok(None) } else { parse_json(&body, name) }
     }
 
     /// Returns the format that an `Accept` or `Content-Type` header selects. Any other media type

@@ -6,8 +6,8 @@ use dorado_core::{Descriptor, Key, KeyInterval, Version, loss::ClosedLoss};
 use dorado_net::{Scope, Subject};
 
 use crate::{
-    ArchiveMergeReport, ArchivedWritePage, LossDeclaration, LossDeclarationPage, Node,
-    RequestError, UnavailablePage, WriteReceipt, coordinator::Authority, recovery::Recovery,
+    ArchiveMergeReport, ArchivedWritePage, LossDeclaration, LossDeclarationPage, MergeClosure,
+    Node, RequestError, UnavailablePage, WriteReceipt, coordinator::Authority, recovery::Recovery,
 };
 
 impl Node {
@@ -118,10 +118,13 @@ impl Node {
     pub async fn merge_archived_writes(
         &self,
         interval: KeyInterval,
+        closure: Option<MergeClosure>,
         timeout: Duration,
     ) -> Result<ArchiveMergeReport, RequestError> {
         let authority = self.require_operator("merge archives")?;
-        self.start_recovery(timeout).merge_archived_writes(interval, authority).await
+        self.start_recovery(timeout)
+            .merge_archived_writes(interval, closure.as_ref(), authority)
+            .await
     }
 
     /// Deletes the archived writes with these `versions`, and returns how many it found.

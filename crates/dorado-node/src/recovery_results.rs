@@ -36,8 +36,19 @@ pub struct ArchiveMergeReport {
     pub merged_count: usize,
     /// The writes that stay archived although their range has no open loss.
     pub remaining_count: usize,
-    /// The key from which the interval is not merged yet.
+    /// The start of the next request. After a [`MergeClosure`] it may precede that of this one.
     pub next_key: Option<Key>,
+}
+
+/// Lets a merge close the loss for the keys that it has merged, if the holders have no space for more.
+#[derive(Clone, Debug)]
+pub struct MergeClosure {
+    /// The first key of the loss. The caller has merged every key from there to the request's interval.
+    pub start: Key,
+    /// The generation of the ranges that may be closed.
+    pub generation: u32,
+    /// The date that scans report, in seconds since 1970.
+    pub unix_time_s: u32,
 }
 
 /// The first ranges of an interval.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use axum::{Json, response::IntoResponse};
 use dorado_client::{
     ArchiveMergeReport, ArchivedWrite, ArchivedWriteName, ArchivedWritePage, DiscardReceipt,
+    MergeClosure,
 };
 use dorado_core::Key;
 use dorado_node::{ArchiveStatus, Node};
@@ -40,12 +41,17 @@ pub async fn handle_list(node: Node, request: ApiRequest) -> ApiResult {
         ("end" = Option<String>, Query, description = "Exclusive upper bound"),
         ("force" = Option<bool>, Query, description = "True to omit the archives of silent peers"),
     ),
+    request_body(content = Option<MergeClosure>, description = "Allows closing the merged keys if their holders are full"),
     responses((status = 200, description = "Those writes are merged", body = ArchiveMergeReport)),
 )]
-pub async fn handle_merge(node: Node, request: ApiRequest) -> ApiResult {
+pub async fn handle_merge(node: Node, mut request: ApiRequest) -> ApiResult {
+    let closure = request.read_optional_json("a closure").await?;
+    let closure = closure.map(|MergeClosure { start, generation, unix_time_s }| {
+        dorado_node::MergeClosure { start: start.as_str().into(), generation, unix_time_s }
+    });
     let dorado_node::ArchiveMergeReport { merged_count, remaining_count, next_key } =
         apply_force(node, &request)?
-            .merge_archived_writes(parse_bounds(&request), request.timeout)
+            .merge_archived_writes(parse_bounds(&request), closure, request.timeout)
             .await?;
     let next_key = next_key.as_ref().map(Key::to_string);
     Ok(Json(ArchiveMergeReport { merged_count, remaining_count, next_key }).into_response())

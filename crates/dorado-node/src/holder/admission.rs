@@ -57,7 +57,7 @@ impl Holder {
         self.compute_client_space(self.regions.get_totals().load_bytes, self.regions.get_usage())
     }
 
-    /// Refuses the fragments of `request` if they would take the space of spares or of repair. Returns
+    /// Refuses a client's fragments if they would take the space of spares or of repair. Returns
     /// true if fragments arrive faster than the uplink could copy them. Unlike the backlog, that does
     /// not depend on the state of the spares, so a storm does not cause it.
     pub fn admit_fragments(
@@ -70,7 +70,9 @@ impl Holder {
             _ => 0,
         });
         let (byte_count, now) = (lengths.sum::<u64>(), self.runtime.now());
-        self.check_client_space(range, byte_count, now)?;
+        if !request.is_merge {
+            self.check_client_space(range, byte_count, now)?;
+        }
         let upload_rate =
             self.config.upload_bytes_per_second.unwrap_or(HOME_UPLOAD_BYTES_PER_SECOND);
         let duration = Duration::from_secs_f64(byte_count as f64 / upload_rate.max(1) as f64);

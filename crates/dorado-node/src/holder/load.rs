@@ -21,6 +21,8 @@ use super::{Holder, regions::StoreTotals};
 use crate::rpc::messages::{Probe, ProbeReply, Site};
 
 const MAX_RESERVED_BYTES: u64 = 1 << 48;
+/// Spares leave one part in this many of the capacity free for a merge that lacks space.
+const MERGE_SPACE_DIVISOR: u64 = 8;
 
 /// The load that is about to move to this peer. Without it, every range would move a slot to the
 /// same light peer at once, and then all would move away again.
@@ -36,6 +38,8 @@ pub struct Reservation {
 pub struct SpaceRefusal {
     required_bytes: u64,
     expiry_time: Instant,
+    /// Until then spares yield space to the merge of an archive, which this peer has refused.
+    merge_expiry_time: Instant,
 }
 
 /// Counts a range in `rebuild_count` until it is dropped, also when its task is cancelled.
@@ -75,7 +79,7 @@ impl Holder {
         let totals = self.regions.get_totals();
         let weight = self.ring.get_weight();
         let usage = self.get_usable_space();
-        let SpaceRefusal { required_bytes, expiry_time } = *self.space_refusal.lock();
+        let SpaceRefusal { required_bytes, expiry_time, .. } = *self.space_refusal.lock();
         let space_bytes = self.compute_client_space(totals.load_bytes, usage);
         let is_refusing = self.runtime.now() < expiry_time && space_bytes < required_bytes;
         let free_bytes = if is_refusing || self.is_disk_slow() { 0 } else { space_bytes };
@@ -124,6 +128,8 @@ impl Holder {
         let mean_bytes = self.ring.get_mean_load().bytes;
         let capacity_bytes = usage.get_capacity_bytes();
         let expected_fragment_bytes = totals.summary.value_bytes / DATA_FRAGMENT_COUNT as u64;
+        let is_merging = self.runtime.now() < self.space_refusal.lock().merge_expiry_time;
+        let merge_bytes = if is_merging { capacity_bytes / MERGE_SPACE_DIVISOR } else { 0 };
         SpareBudget {
             is_enabled: self.keeps_spares() && !self.is_leaving(),
             load_bytes: totals.load_bytes,
@@ -132,7 +138,8 @@ impl Holder {
             garbage_bytes: usage.garbage_bytes,
             capacity_bytes,
             slot_limit_bytes: compute_slot_limit(capacity_bytes, self.get_spare_ratio()),
-            missing_bytes: expected_fragment_bytes.saturating_sub(totals.summary.fragment_bytes),
+            missing_bytes: expected_fragment_bytes.saturating_sub(totals.summary.fragment_bytes)
+                + merge_bytes,
             share_bytes: (mean_bytes / self.ring.get_weight().normalize(1)) as u64,
             max_slot_bytes: estimate_slot_bytes(&largest_range),
         }
@@ -140,10 +147,16 @@ impl Holder {
 
     /// Makes this peer report itself as full for a while, until it has gained `refused_bytes` of space.
     pub(super) fn record_space_refusal(&self, refused_bytes: u64) {
-        *self.space_refusal.lock() = SpaceRefusal {
-            required_bytes: self.measure_client_space().saturating_add(refused_bytes),
-            expiry_time: self.runtime.now() + self.timing.space_refusal_lifetime,
-        };
+        let required_bytes = self.measure_client_space().saturating_add(refused_bytes);
+        let mut refusal = self.space_refusal.lock();
+        refusal.required_bytes = required_bytes;
+        refusal.expiry_time = self.runtime.now() + self.timing.space_refusal_lifetime;
+    }
+
+    /// Makes this peer evict spares at its next check of their budget.
+    pub(super) fn record_merge_refusal(&self) {
+        self.space_refusal.lock().merge_expiry_time =
+            self.runtime.now() + 2 * self.timing.spare_update_interval;
     }
 
     /// Counts a range as queued or being rebuilt, until the guard is dropped.

@@ -8,6 +8,7 @@ use dorado_core::{
     region::Role,
     register::{Ballot, KeyPromise, may_accept},
 };
+use dorado_net::Scope;
 
 use super::{Holder, regions::Transaction};
 use crate::rpc::{
@@ -59,13 +60,21 @@ impl Holder {
     ) -> Outcome<Option<Vec<KeyPromise>>> {
         self.record_writes(&request);
         let rows = &request.rows.0;
-        if !self.check_claim(sender, &request.claim, rows)? {
+        let Some(scope) = self.check_claim(sender, &request)? else {
             return Ok(Reply { value: None, sequence: 0 });
+        };
+        if request.is_merge && scope != Scope::Operator {
+            return Err(Refusal::Forbidden(
+                "only an operator credential may merge archives".into(),
+            ));
         }
         let minimum = Ballot { epoch: range.epoch, round: request.minimum_round };
         let outcome = self.regions.edit_region(range, Role::Synced, |transaction| {
             if !store_rows(transaction, rows)? {
                 return Ok(None);
+            }
+            if request.is_merge {
+                transaction.allow_repair_space();
             }
             let mut promises = self.promises.lock();
             let prepare_row = |(key, fragment): &(Key, StoredFragment)| {
@@ -89,6 +98,9 @@ impl Holder {
         });
         if matches!(outcome, Err(Refusal::Full)) {
             self.record_space_refusal(lengths.clone().sum());
+            if request.is_merge {
+                self.record_merge_refusal();
+            }
         }
         let fragment_count = lengths.count() as u64;
         outcome.inspect(|_| {

@@ -126,6 +126,10 @@ impl Maintenance {
     ) -> Result<(), Refusal> {
         let task = self.get_task(range)?;
         let descriptor = &task.route.descriptor;
+        if let Some(key) = descriptor.find_closure_split_key(&loss) {
+            task.state.lock().requested_split_key = Some(key.clone());
+            return Ok(());
+        }
         if !descriptor.can_close_loss(&loss) || !descriptor.interval.overlaps(&loss.interval) {
             return Err(Refusal::Malformed(format!(
                 "{loss:?} does not cover the loss of {range:?}"

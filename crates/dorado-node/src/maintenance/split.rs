@@ -50,6 +50,9 @@ impl Maintenance {
 
     /// Returns the keys at which the range splits, given the largest summary among its holders.
     pub(super) fn find_split_keys(&self, task: &RangeTask, largest: &RegionSummary) -> Vec<Key> {
+        if let Some(key) = task.state.lock().requested_split_key.clone() {
+            return vec![key];
+        }
         let sibling_bounds = task.state.lock().sibling_bounds.clone();
         if !sibling_bounds.is_empty() {
             return sibling_bounds;

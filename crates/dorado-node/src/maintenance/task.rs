@@ -42,6 +42,8 @@ pub struct TaskState {
     pub sibling_bounds: Vec<Key>,
     /// The loss that an operator has asked to close at this epoch.
     pub requested_closure: Option<ClosedLoss>,
+    /// The key up to which an operator has asked to close the open loss.
+    pub requested_split_key: Option<Key>,
     /// The changes of the spares that peers have asked for at this epoch.
     pub spare_changes: Vec<SpareChange>,
     /// The fragment bytes of this holder when a spare last confirmed its totals.
@@ -131,6 +133,7 @@ impl RangeTask {
                 largest_summary: None,
                 sibling_bounds: Vec::new(),
                 requested_closure: None,
+                requested_split_key: None,
                 spare_changes: Vec::new(),
                 spared_bytes: 0,
                 last_update_time: None,

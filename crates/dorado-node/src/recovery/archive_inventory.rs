@@ -19,7 +19,7 @@ use crate::{
         Encoded, RpcError,
         messages::{
             ArchivePage, ArchivedRow, ArchivedWriteName, DiscardArchivedRows, FindArchives,
-            Message, PeerRequest, ReadArchives,
+            Message, PeerRequest, ReadArchives, Refusal,
         },
     },
 };
@@ -64,6 +64,30 @@ impl Recovery {
         peers.iter().copied().zip(outcomes.await).collect()
     }
 
+    /// Sends `request` to `peers`, and again to each one that is still moving its rows to an archive. A full
+    /// peer takes one step of that for each request.
+    pub(super) async fn wait_for_archives(
+        &self,
+        peers: &[Contact],
+        request: FindArchives,
+    ) -> Vec<(Contact, Option<Result<<FindArchives as Message>::Response, RpcError>>)> {
+        let (runtime, timing) = (&self.ring.runtime, &self.ring.timing);
+        let deadline = runtime.now() + timing.recovery_space_timeout;
+        let mut outcomes = self.call_peers(peers, request.clone()).await;
+        while runtime.now() < deadline {
+            let full = outcomes.extract_if(.., |(_, outcome)| {
+                matches!(outcome, Some(Err(RpcError::Refused(Refusal::Full))))
+            });
+            let full_peers = Vec::from_iter(full.map(|(peer, _)| peer));
+            if full_peers.is_empty() {
+                break;
+            }
+            runtime.sleep(timing.closure_poll_interval).await;
+            outcomes.extend(self.call_peers(&full_peers, request.clone()).await);
+        }
+        outcomes
+    }
+
     /// Asks the holders of the first ranges of `interval`, every known peer, and then the peers that have
     /// registered with any of those. A holder that has only just returned may still be reported dead, and
     /// creates its archive only when it is shown the current descriptors.
@@ -96,7 +120,8 @@ impl Recovery {
         while !unasked.is_empty() {
             unasked.retain(|peer| asked.insert(peer.id));
             let (interval, descriptors) = (interval.clone(), descriptors.clone());
-            let outcomes = self.call_peers(&unasked, FindArchives { interval, descriptors }).await;
+            let outcomes =
+                self.wait_for_archives(&unasked, FindArchives { interval, descriptors }).await;
             unasked.clear();
             for (peer, outcome) in outcomes {
                 match outcome {

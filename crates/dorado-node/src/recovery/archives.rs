@@ -17,9 +17,10 @@ use futures::{StreamExt, stream};
 use super::{
     Recovery,
     archive_inventory::{ArchiveInventory, ArchiveSources},
+    merge_writer::MergeWriter,
 };
 use crate::{
-    ArchiveMergeReport, ArchivedWrite, ArchivedWritePage, RequestError, Write,
+    ArchiveMergeReport, ArchivedWrite, ArchivedWritePage, MergeClosure, RequestError, Write,
     coordinator::{Authority, CONCURRENT_SURVEY_COUNT, KeyContent},
     rpc::{Operation, messages::ArchivedWriteName},
 };
@@ -50,6 +51,21 @@ impl KeyState {
         let closed_generation = self.descriptor.get_generation();
         ArchivedWriteName { key: self.key.clone(), generation, version, closed_generation }
     }
+}
+
+/// Returns the writes that merge `states`, in key order.
+fn plan_writes(inventory: &ArchiveInventory, states: &[KeyState]) -> Vec<(Write, Version)> {
+    let (mut decoder, mut writes) = (Decoder::default(), Vec::new());
+    for state in states.iter().filter(|state| !state.is_expired()) {
+        let mut value = None;
+        let planned = state.as_archived_key().plan_merge(|entry| {
+            value = inventory.decode_value(&mut decoder, &state.key, entry);
+            value.is_some()
+        });
+        let write = Write { key: state.key.clone(), value };
+        writes.extend(planned.map(|entry| (write, entry.version)));
+    }
+    writes
 }
 
 impl Recovery {
@@ -94,10 +110,12 @@ impl Recovery {
     pub async fn merge_archived_writes(
         &self,
         mut interval: KeyInterval,
+        closure: Option<&MergeClosure>,
         authority: &Authority,
     ) -> Result<ArchiveMergeReport, RequestError> {
         let sources = self.find_archive_sources(&interval).await?;
         let (mut report, start_time) = (ArchiveMergeReport::default(), self.ring.runtime.now());
+        let mut writer = MergeWriter::new(self, closure, authority);
         for _ in 0..MAX_MERGED_PAGE_COUNT {
             let inventory = self.read_archives(&sources, interval.start.clone()).await?;
             let end = inventory.next_key.clone().or(interval.end.clone());
@@ -108,12 +126,19 @@ impl Recovery {
                 keys.extend(self.list_provisional_keys(visited).await?);
             }
             let states = self.read_key_states(&inventory, keys).await?;
-            report.merged_count += self.merge_keys(&inventory, &states, authority).await?;
+            // The writes may need the space that this frees.
             report.remaining_count += self.release_keys(&sources, &states).await?;
-            for state in states.iter().filter(|state| !state.is_expired()) {
+            // A move waits for the last closure, because its destination may not be merged yet.
+            for state in states.iter().filter(|state| closure.is_none() && !state.is_expired()) {
                 let (archives, archived) = ((&sources, &inventory), state.as_archived_key());
                 report.remaining_count -=
                     self.move_displaced_readings(archives, &state.key, archived, authority).await?;
+            }
+            let closed_key = writer.write_page(plan_writes(&inventory, &states)).await?;
+            report.merged_count = writer.merged_count;
+            if closed_key.is_some() {
+                // The next request deletes the archived rows of the closed keys, and then goes on merging.
+                return Ok(ArchiveMergeReport { next_key: closed_key, ..report });
             }
             report.next_key.clone_from(&inventory.next_key);
             match inventory.next_key.filter(|key| Some(key) != sources.next_key.as_ref()) {
@@ -124,28 +149,6 @@ impl Recovery {
             }
         }
         Ok(report)
-    }
-
-    /// Returns the number of values that it has written.
-    async fn merge_keys(
-        &self,
-        inventory: &ArchiveInventory,
-        states: &[KeyState],
-        authority: &Authority,
-    ) -> Result<usize, RequestError> {
-        let (mut decoder, mut writes) = (Decoder::default(), Vec::new());
-        for state in states.iter().filter(|state| !state.is_expired()) {
-            let mut value = None;
-            let planned = state.as_archived_key().plan_merge(|entry| {
-                value = inventory.decode_value(&mut decoder, &state.key, entry);
-                value.is_some()
-            });
-            let write = Write { key: state.key.clone(), value };
-            writes.extend(planned.map(|entry| (write, entry.version)));
-        }
-        let value_count = writes.iter().filter(|(write, _)| write.value.is_some()).count();
-        let results = self.coordinator.write_fixed_versions(writes, authority, self.timeout).await;
-        results.into_iter().try_for_each(|result| result.map(drop)).map(|()| value_count)
     }
 
     /// Deletes the archived writes that a closed range has. Returns how many others it lacks.

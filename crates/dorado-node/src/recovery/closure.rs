@@ -57,7 +57,7 @@ impl Recovery {
             let mut unrecorded_key = has_loss.then_some(interval.start);
             while let Some(start) = unrecorded_key {
                 let unrecorded = KeyInterval { start, end: interval.end.clone() };
-                unrecorded_key = self.record_closure(&loss, generation, unrecorded).await?;
+                unrecorded_key = self.record_closure(&loss, generation, unrecorded, false).await?;
             }
             for keys in candidates {
                 receipts.extend(self.clear_unavailable_keys(keys, authority).await?);
@@ -70,6 +70,25 @@ impl Recovery {
                 loss.interval
             ))),
         }
+    }
+
+    /// Closes the open ranges of `loss`, and splits the one that reaches beyond its end. It deletes no key.
+    /// Returns the first key that it has closed.
+    pub(super) async fn close_merged_keys(
+        &self,
+        loss: &ClosedLoss,
+        generation: u32,
+    ) -> Result<Option<Key>, RequestError> {
+        let mut first_key = None;
+        let mut next_key = Some(loss.interval.start.clone()).filter(|_| !loss.interval.is_empty());
+        while let Some(start) = next_key {
+            let interval = KeyInterval { start, end: loss.interval.end.clone() };
+            let (ranges, _) = self.list_generation(generation, &interval).await?;
+            let open = ranges.into_iter().filter(|range| range.descriptor.has_open_loss);
+            first_key = first_key.or(open.map(|range| range.rectangle.interval.start).min());
+            next_key = self.record_closure(loss, generation, interval, true).await?;
+        }
+        Ok(first_key)
     }
 
     /// Returns those of the first page of ranges in `interval` that have `generation`, and the start
@@ -93,7 +112,12 @@ impl Recovery {
         loss: &ClosedLoss,
         generation: u32,
         interval: KeyInterval,
+        may_split: bool,
     ) -> Result<Option<Key>, RequestError> {
+        let can_close = |RangeState { descriptor, .. }: &RangeState| {
+            descriptor.can_close_loss(loss)
+                || may_split && descriptor.find_closure_split_key(loss).is_some()
+        };
         let mut lowest_open_count = usize::MAX;
         let mut progress_time = self.ring.runtime.now();
         loop {
@@ -103,7 +127,7 @@ impl Recovery {
                 descriptor.has_open_loss || !descriptor.has_closed_loss(loss)
             });
             let Some(first) = open.first() else { return Ok(next_key) };
-            if let Some(range) = open.iter().find(|range| !range.descriptor.can_close_loss(loss)) {
+            if let Some(range) = open.iter().find(|range| !can_close(range)) {
                 return Err(RequestError::Rejected(format!(
                     "{:?} is only a part of the lost range {:?}",
                     loss.interval, range.rectangle

@@ -3,7 +3,7 @@
 //! A peer that has learned it spreads it whenever it can, even long after a failed installation. So it
 //! is not sent if its installation would fail, or if it has arrived after the recovery of its range.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use dorado_core::{
     Descriptor, Direction,
@@ -11,13 +11,14 @@ use dorado_core::{
     quorum::{SLOT_COUNT, STORE_QUORUM},
     region::Role,
 };
+use futures::future::{Either, select};
 
 use super::Recovery;
 use crate::{
     RequestError,
     quorum::collect_reports,
     ring::{OFFER_QUORUM, Route},
-    rpc::messages::{Probe, Survey},
+    rpc::messages::{FindArchives, Probe, Survey},
 };
 
 const INSTALLATION_POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -96,6 +97,17 @@ impl Recovery {
         decode_signed_descriptor(encoded).map_err(|error| RequestError::Rejected(error.to_string()))
     }
 
+    /// Sleeps for the timeout, apart from the time in which full holders move their rows to archives.
+    async fn wait_for_installation_timeout(&self, descriptor: &Arc<Descriptor>) {
+        self.ring.runtime.sleep(self.timeout / 2).await;
+        if descriptor.get_generation() > 0 {
+            let (interval, descriptors) = (descriptor.interval.clone(), vec![descriptor.clone()]);
+            let holders = descriptor.slots.map(|slot| slot.contact);
+            self.wait_for_archives(&holders, FindArchives { interval, descriptors }).await;
+        }
+        self.ring.runtime.sleep(self.timeout / 2).await;
+    }
+
     pub async fn install_signed_descriptor(
         &self,
         encoded: &[u8],
@@ -124,7 +136,10 @@ impl Recovery {
                 holder_count = reports.get_slots_with_role(Role::StandIn).len();
             }
         };
-        self.ring.runtime.run_with_timeout(self.timeout, wait_for_holders).await.ok_or_else(|| {
+        let timer = self.wait_for_installation_timeout(&route.descriptor);
+        let is_installed =
+            matches!(select(pin!(wait_for_holders), pin!(timer)).await, Either::Left(_));
+        is_installed.then_some(()).ok_or_else(|| {
             RequestError::Unavailable(format!(
                 "installation failed: {holder_count} of {SLOT_COUNT} holders adopted the descriptor, {STORE_QUORUM} required"
             ))

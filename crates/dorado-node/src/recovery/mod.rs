@@ -18,6 +18,7 @@ mod generations;
 mod holder_search;
 mod installation;
 mod inventory;
+mod merge_writer;
 mod peer_checks;
 mod restore_acceptance;
 mod revocation_impact;

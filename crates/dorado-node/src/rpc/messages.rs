@@ -308,7 +308,7 @@ pub struct RegisterArchive {
 
 /// Asks whether a peer has an archive that overlaps `interval`, once it has adopted `descriptors`, and
 /// which other peers have registered one.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindArchives {
     pub interval: KeyInterval,
     pub descriptors: Vec<Arc<Descriptor>>,
@@ -569,6 +569,8 @@ pub struct StoreFragments {
     /// The lowest round that the holder may promise.
     pub minimum_round: u32,
     pub rows: Rows<StoredFragment>,
+    /// True for the merge of an archive, which may use the space for repair.
+    pub is_merge: bool,
 }
 
 /// The credential with which a coordinator writes.
@@ -680,7 +682,8 @@ pub struct Survey {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RequestCheck;
 
-/// Asks whichever holder leads the range to propose a descriptor with this closed loss.
+/// Asks whichever holder leads the range to propose a descriptor with this closed loss. If the loss ends
+/// inside a range with an open loss, it asks for a split at that key instead.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RequestClosure(pub ClosedLoss);
 

@@ -5,7 +5,8 @@ use dorado_core::{
 };
 use dorado_net::RootKey;
 use dorado_node::{
-    ArchivedWrite, LossDeclaration, LossDeclarationPage, Node, RequestError, WriteReceipt,
+    ArchivedWrite, LossDeclaration, LossDeclarationPage, MergeClosure, Node, RequestError,
+    WriteReceipt,
 };
 
 use super::{ClientError, Cluster};
@@ -163,11 +164,24 @@ impl Cluster {
         peer: usize,
         interval: KeyInterval,
     ) -> Result<usize, ClientError> {
+        self.merge_archives_with_closure(peer, interval, None).await
+    }
+
+    /// Does the same, and lets `peer` close the merged keys whenever their holders are full.
+    pub async fn merge_archives_with_closure(
+        &self,
+        peer: usize,
+        interval: KeyInterval,
+        closure: Option<MergeClosure>,
+    ) -> Result<usize, ClientError> {
         let timeout = self.0.options.request_timeout;
         let (mut next_key, mut merged_count) = (Some(interval.start), 0);
         while let Some(start) = next_key {
             let interval = KeyInterval { start, end: interval.end.clone() };
-            let merge = async move |node: Node| node.merge_archived_writes(interval, timeout).await;
+            let closure = closure.clone();
+            let merge = async move |node: Node| {
+                node.merge_archived_writes(interval, closure, timeout).await
+            };
             let report = self.run_operator_request(peer, "merge_archives", merge).await?;
             (next_key, merged_count) = (report.next_key, merged_count + report.merged_count);
         }

@@ -2,16 +2,17 @@
 //!
 //! Both sides of a partition serve the range, so the requests here stay out of the history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use dorado_core::loss::ClosedLoss;
-use dorado_node::{ArchiveStatus, Condition, Node, WriteRequest};
+use dorado_node::{ArchiveStatus, Condition, MergeClosure, Node, WriteRequest};
+use dorado_sim::Fill;
 use futures::future::join;
 
 use crate::{
     fixture::*,
     remembered_addresses::hand_off_range,
-    repair_progress::{SMALL_FILL, build_limited_options},
+    repair_progress::{LARGE_FILL, SMALL_FILL, build_limited_options},
 };
 
 async fn read_value(cluster: &Cluster, peer: usize, key: &str) -> Result<Option<String>, String> {
@@ -51,7 +52,8 @@ async fn close_loss(cluster: &Cluster, peer: usize, generation: u32) {
 
 /// Takes the steps of `dorado network close-loss`.
 pub async fn merge_and_close(cluster: &Cluster, peer: usize, generation: u32) {
-    cluster.merge_archives(peer, KeyInterval::default()).await.unwrap();
+    let closure = MergeClosure { start: Key::default(), generation, unix_time_s: generation };
+    cluster.merge_archives_with_closure(peer, KeyInterval::default(), Some(closure)).await.unwrap();
     close_loss(cluster, peer, generation).await;
     cluster.merge_archives(peer, KeyInterval::default()).await.unwrap();
 }
@@ -409,7 +411,7 @@ fn registered_archive_is_awaited_while_its_peer_is_silent() {
         cluster.sleep(10 * FAILURE_TIMEOUT).await;
         let timeout = cluster.get_options().request_timeout;
         let merge = async move |node: Node| {
-            node.merge_archived_writes(KeyInterval::default(), timeout).await
+            node.merge_archived_writes(KeyInterval::default(), None, timeout).await
         };
         let error = cluster.run_request(peer, "merge", merge).await.unwrap_err().to_string();
         assert!(error.contains("--force"), "{error}");
@@ -419,19 +421,16 @@ fn registered_archive_is_awaited_while_its_peer_is_silent() {
     });
 }
 
-/// Fills 14 peers until they refuse, declares every range lost, and returns the keys.
-async fn declare_full_network_lost(cluster: &Cluster) -> Vec<Key> {
-    cluster.start_network(14).await.unwrap();
-    SMALL_FILL.write_until_refused(cluster).await.unwrap();
+/// Fills `peer_count` peers until they refuse, declares every range lost, and returns the keys.
+async fn declare_full_network_lost(cluster: &Cluster, peer_count: usize, fill: Fill) -> Vec<Key> {
+    cluster.start_network(peer_count).await.unwrap();
+    fill.write_until_refused(cluster).await.unwrap();
     wait_until_stable(cluster).await;
     let keys = scan_all(cluster, 0).await;
     let holders = get_descriptor(cluster).slots.map(|slot| (slot.contact, slot.incarnation));
     let declared = Descriptor::start_generation(Default::default(), 1, holders);
     let encoded = Vec::from(dorado_core::packing::encode(&declared));
-    let mut attempts = 0..20;
-    while cluster.install_descriptor(0, encoded.clone()).await.is_err() {
-        assert!(attempts.next().is_some(), "the stores are too full for the declaration");
-    }
+    cluster.install_descriptor(0, encoded).await.unwrap();
     cluster.sleep(STEP_TIMEOUT / 2).await;
     keys
 }
@@ -439,7 +438,7 @@ async fn declare_full_network_lost(cluster: &Cluster) -> Vec<Key> {
 #[test]
 fn full_network_accepts_a_declaration_and_keeps_its_values_exportable() {
     run_outside_history(build_limited_options(200_000), async |cluster| {
-        let keys = declare_full_network_lost(cluster).await;
+        let keys = declare_full_network_lost(cluster, 14, SMALL_FILL).await;
         close_loss(cluster, 0, 1).await;
         let writes = cluster.list_archived_writes(0).await.unwrap();
         let is_exported = |key: &Key| writes.iter().any(|x| x.key == *key && x.value.is_some());
@@ -447,14 +446,26 @@ fn full_network_accepts_a_declaration_and_keeps_its_values_exportable() {
     });
 }
 
-/// A merge is admitted as a client's write, and the archives use the space for those.
-#[test]
-#[should_panic(expected = "the merge is refused")]
-fn full_network_merges_its_archives() {
-    run_outside_history(build_limited_options(200_000), async |cluster| {
-        declare_full_network_lost(cluster).await;
-        cluster.merge_archives(0, KeyInterval::default()).await.expect("the merge is refused");
+fn assert_full_network_merges(peer_count: usize, limit_bytes: u64, fill: Fill) {
+    run_outside_history(build_limited_options(limit_bytes), async |cluster| {
+        let keys = declare_full_network_lost(cluster, peer_count, fill).await;
+        merge_and_close(cluster, 0, 1).await;
+        let readable_keys = BTreeSet::from_iter(scan_all(cluster, 0).await);
+        assert!(!keys.is_empty() && keys.iter().all(|key| readable_keys.contains(key)));
+        assert_eq!(export_archives(cluster, 0).await, []);
     });
+}
+
+/// The archives take 80% of the capacity, so the merge must delete them as it goes.
+#[test]
+fn full_network_merges_its_archives() {
+    assert_full_network_merges(14, 200_000, SMALL_FILL);
+}
+
+/// The 14 new holders have no space for the values of 28 peers, so slots must move during the merge.
+#[test]
+fn full_network_with_spares_merges_its_archives() {
+    assert_full_network_merges(28, 500_000, LARGE_FILL);
 }
 
 fn format_reading_key(second: usize, millisecond: usize) -> String {

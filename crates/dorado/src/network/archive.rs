@@ -3,7 +3,9 @@
 use std::{fs::File, io::BufReader, path::Path};
 
 use anyhow::Context;
-use dorado_client::{ArchivedWrite, ArchivedWriteName, Client, ClientError, Precondition};
+use dorado_client::{
+    ArchivedWrite, ArchivedWriteName, Client, ClientError, MergeClosure, Precondition,
+};
 use dorado_core::{Key, KeyInterval};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
@@ -78,15 +80,18 @@ pub async fn discard_archive(client: &Client, path: &Path) -> anyhow::Result<()>
     Ok(())
 }
 
-/// Merges the archives from `start` to `end`. Returns the number of merged values, and the number of
+/// Merges the archives of `interval`. Returns the number of merged values, and the number of
 /// archived writes that their ranges lack.
 pub async fn merge_archives(
     client: &Client,
-    (start, end): &(String, Option<String>),
+    interval: &KeyInterval,
+    closure: Option<&MergeClosure>,
 ) -> Result<(usize, usize), ClientError> {
-    let (mut next_key, mut merged_count, mut remaining_count) = (Some(start.clone()), 0, 0);
+    let end = interval.end.as_ref().map(Key::to_string);
+    let (mut next_key, mut merged_count, mut remaining_count) =
+        (Some(interval.start.to_string()), 0, 0);
     while let Some(start) = next_key {
-        let page = client.merge_archived_writes(&start, end.as_deref()).await?;
+        let page = client.merge_archived_writes(&start, end.as_deref(), closure).await?;
         merged_count += page.merged_count;
         remaining_count += page.remaining_count;
         next_key = page.next_key;

@@ -1,14 +1,11 @@
 //! `dorado network close-loss`.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    pin::pin,
-};
+use std::{collections::BTreeMap, pin::pin};
 
 use anyhow::{Context, ensure};
-use dorado_client::{Client, ClientError, LossClosure, RangeState, Timestamp};
+use dorado_client::{Client, ClientError, LossClosure, MergeClosure, RangeState, Timestamp};
 use dorado_core::{
-    KeyInterval,
+    Key, KeyInterval,
     quorum::{READ_QUORUM, SLOT_COUNT},
 };
 use futures::{StreamExt, TryStreamExt, stream};
@@ -58,7 +55,7 @@ pub async fn close_loss(
     if !losses.is_empty() {
         confirm_losses(&losses, is_confirmed)?;
         let ranges: Vec<_> = losses.iter().map(|loss| loss.range.clone()).collect();
-        close_losses(client, losses, merges_archives).await?;
+        close_losses(client, losses, interval.start, merges_archives).await?;
         let listings = stream::iter(ranges).map(|range| list_losses(client, range, key.is_some()));
         let listings: Vec<_> = listings.buffered(CONCURRENT_RANGE_COUNT).try_collect().await?;
         ensure!(
@@ -175,22 +172,28 @@ fn divide_versions(versions: BTreeMap<String, String>) -> Vec<BTreeMap<String, S
     batches
 }
 
-async fn close_losses(
+/// Joins the `losses` that overlap, as those of hash partitions do. Returns them by their keys.
+fn group_losses(mut losses: Vec<OpenLoss>) -> Vec<(KeyInterval, Vec<OpenLoss>)> {
+    losses.sort_by(|first, second| first.start.cmp(&second.start));
+    let mut groups: Vec<(KeyInterval, Vec<OpenLoss>)> = Vec::new();
+    for loss in losses {
+        match groups.last_mut().filter(|(span, _)| span.overlaps(&loss.range)) {
+            Some((span, members)) => {
+                *span = span.extend(&loss.range);
+                members.push(loss);
+            }
+            None => groups.push((loss.range.clone(), vec![loss])),
+        }
+    }
+    groups
+}
+
+/// Returns the number of deleted keys.
+async fn record_closures(
     client: &Client,
     losses: Vec<OpenLoss>,
-    merges_archives: bool,
-) -> anyhow::Result<()> {
-    let unix_time_s =
-        Timestamp::now().as_second().try_into().context("this machine's clock is wrong")?;
-    let loss_count = losses.len();
-    let declared = losses.iter().filter(|loss| loss.is_declared && merges_archives);
-    let intervals: BTreeSet<_> =
-        declared.map(|loss| (loss.start.clone(), loss.end.clone())).collect();
-    let (mut merged_count, mut remaining_count) = (0, 0);
-    for interval in &intervals {
-        let counts = merge_archives(client, interval).await;
-        merged_count += counts.context("no loss was closed; run this command again, or pass --skip-merge to leave the archives exportable")?.0;
-    }
+    unix_time_s: u32,
+) -> anyhow::Result<u64> {
     let closures = stream::iter(losses).map(async |loss| {
         let OpenLoss { start, end, generation, versions, .. } = loss;
         let mut closure = LossClosure { start, end, generation, unix_time_s, versions: None };
@@ -204,15 +207,47 @@ async fn close_losses(
     let cleared_counts: Vec<u64> =
         (closures.buffer_unordered(CONCURRENT_RANGE_COUNT).try_collect().await)
             .context("some losses may not be closed; run this command again")?;
-    println!(
-        "Closed the loss in {loss_count} ranges, and deleted {} keys that had too few fragments.",
-        cleared_counts.iter().sum::<u64>()
-    );
-    // Once the loss is closed, a merge deletes the archived rows that the ranges have.
-    for interval in &intervals {
-        let counts = merge_archives(client, interval).await;
-        remaining_count += counts.context("the merged writes are still archived too")?.1;
+    Ok(cleared_counts.iter().sum())
+}
+
+/// Merges and closes the declared losses in key order, so that the archives of each make space for the
+/// next. The search for `losses` began at `first_key`.
+async fn close_losses(
+    client: &Client,
+    losses: Vec<OpenLoss>,
+    first_key: Key,
+    merges_archives: bool,
+) -> anyhow::Result<()> {
+    let unix_time_s =
+        Timestamp::now().as_second().try_into().context("this machine's clock is wrong")?;
+    let loss_count = losses.len();
+    let (declared, unmerged): (Vec<_>, Vec<_>) =
+        losses.into_iter().partition(|loss| loss.is_declared && merges_archives);
+    let groups = group_losses(declared);
+    // An interrupted run may have closed the preceding keys without deleting their archived rows.
+    if let Some((span, _)) = groups.first().filter(|(span, _)| first_key < span.start) {
+        let closed = KeyInterval { start: first_key, end: Some(span.start.clone()) };
+        if let Err(error) = merge_archives(client, &closed, None).await {
+            eprintln!("warning: the archives of earlier losses were not examined: {error}");
+        }
     }
+    let (mut merged_count, mut remaining_count, mut cleared_count) = (0, 0, 0);
+    for (span, losses) in groups {
+        let (start, generation) = (span.start.to_string(), losses[0].generation);
+        let closure = MergeClosure { start, generation, unix_time_s };
+        let counts = merge_archives(client, &span, Some(&closure)).await;
+        merged_count += counts.context("the keys that are not merged keep their open loss; run this command again, or pass --skip-merge to leave the archives exportable")?.0;
+        cleared_count += record_closures(client, losses, unix_time_s).await?;
+        // Once the loss is closed, a merge deletes the archived rows that the ranges have.
+        let counts = merge_archives(client, &span, None).await;
+        remaining_count +=
+            counts.context("the merged writes are still archived too; run this command again")?.1;
+    }
+    cleared_count += record_closures(client, unmerged, unix_time_s).await?;
+    println!(
+        "Closed the loss in {loss_count} ranges, and deleted {cleared_count} keys that had too few \
+         fragments."
+    );
     if merged_count + remaining_count > 0 {
         println!(
             "Merged {merged_count} archived values. {remaining_count} other writes stay archived: \

@@ -90,7 +90,15 @@ fn create_request(
         (write.key.clone(), fragment)
     });
     let minimum_round = group.iter().map(|write| write.minimum_round).max().unwrap_or(0);
-    StoreFragments { claim, fragment_index: index as u8, minimum_round, rows: rows.collect() }
+    let is_merge =
+        group.iter().any(|write| write.value.is_some() && write.proposer.has_fixed_version());
+    StoreFragments {
+        claim,
+        fragment_index: index as u8,
+        minimum_round,
+        rows: rows.collect(),
+        is_merge,
+    }
 }
 
 /// A round that is dropped without an outcome has timed out or was cancelled, which ends its writes.

@@ -65,6 +65,11 @@ impl Transaction<'_> {
         Ok(&edit.edited)
     }
 
+    /// Lets the fragments that were added so far use the space for repair.
+    pub fn allow_repair_space(&mut self) {
+        self.space_class = self.space_class.min(SpaceClass::Repair);
+    }
+
     /// Makes a spare's row equal to `row`, the entry and the fragment of the holder of `slot_index`.
     pub(super) fn mirror_row(
         &mut self,

@@ -17,6 +17,8 @@ use super::*;
 
 /// An admitted coordinator that checks nothing before it sends a write to the holders.
 pub struct UncheckedCoordinator {
+    /// True if its store rounds claim the space for repair.
+    pub is_merge: bool,
     pub peer_id: PeerId,
     transport: SocketTransport,
     descriptor: Arc<Descriptor>,
@@ -34,7 +36,7 @@ impl UncheckedCoordinator {
         let transport =
             SocketTransport::bind(any_port, credentials, Default::default()).await.unwrap();
         let descriptor = packing::decode(&first.descriptor).unwrap();
-        UncheckedCoordinator { peer_id, transport, descriptor }
+        UncheckedCoordinator { peer_id, transport, descriptor, is_merge: false }
     }
 
     /// Sends the store round of a put, or of a delete, to one holder. Returns true if it was
@@ -51,8 +53,13 @@ impl UncheckedCoordinator {
                 false => StoredFragment::Data(WriteId(1), vec![0; 32].into()),
             };
             let (claim, rows) = (create_claim(), [(key.into(), fragment)].into_iter().collect());
-            let store =
-                StoreFragments { claim, fragment_index: slot_index as u8, minimum_round: 0, rows };
+            let store = StoreFragments {
+                claim,
+                fragment_index: slot_index as u8,
+                minimum_round: 0,
+                rows,
+                is_merge: self.is_merge,
+            };
             let request = wire::encode(&Request::Range(self.descriptor.get_id(), store.into()));
             let holder = self.descriptor.slots[slot_index].contact.into();
             let response =

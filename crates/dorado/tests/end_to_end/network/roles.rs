@@ -61,6 +61,10 @@ async fn credentials_write_only_within_their_scope() {
         assert_eq!(coordinator.store_key(slot_index, claim_id, own_delete).await, Ok(true));
         let result = coordinator.store_key(slot_index, claim_id, ("other/00000", false)).await;
         assert!(result.unwrap_err().contains(scope_message));
+        coordinator.is_merge = true;
+        let result = coordinator.store_key(slot_index, claim_id, ("8812/00003", false)).await;
+        assert!(result.unwrap_err().contains("only an operator credential may merge"));
+        coordinator.is_merge = false;
     }
     assert_serves(&cluster.create_client(2), &mut records).await;
     assert_contents(&reader, &records).await;
