@@ -88,6 +88,10 @@ about one key. Its cost is that a failed `close-loss` may have closed some keys,
 A holder refuses a batch as a whole, and one page can exceed its free space. So the batches of a request double from one write.
 Each refusal costs one timeout.
 
+On 1 of 20 seeds with 28 peers, a store of 500 KB never finished its archive. It had 90 KB of garbage, but 3,400 bytes for relocation, less
+than one fragment. The likely cause is a pass of garbage collection that selected files for all of its space, lost some to other writes, and freed
+no file. A pass now selects further files for only half of that space.
+
 Deletes and expiry never needed client space, and the survivors of `accept-restore` keep their rows in place.
 
 ## Limits

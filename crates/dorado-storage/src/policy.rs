@@ -126,8 +126,10 @@ pub fn select_log_files_to_collect(
         let free_bytes = space.get_free_bytes(SpaceClass::Relocation, available_bytes);
         let mut relocated_bytes = 0;
         for (id, live_bytes, _) in candidates {
+            // A pass that runs out of space may free no file, so other writes get a margin.
+            let max_bytes = if selected.is_empty() { free_bytes } else { free_bytes / 2 };
             if relocated_bytes < MAX_COLLECTED_LOG_FILES * options.log_file_bytes
-                && relocated_bytes + live_bytes <= free_bytes
+                && relocated_bytes + live_bytes <= max_bytes
             {
                 relocated_bytes += live_bytes;
                 selected.insert(id);
