@@ -88,6 +88,9 @@ about one key. Its cost is that a failed `close-loss` may have closed some keys,
 A holder refuses a batch as a whole, and one page can exceed its free space. So the batches of a request double from one write.
 Each refusal costs one timeout.
 
+Afterwards each command needed one run, on real peers with limits of 12 MB. With 22 full peers, of which 14 were replaced by 8 and then returned,
+`close-loss` merged all 821 values of 31 ranges in 35 s. With 14 peers and one range it merged all 3,793 values in 32 s.
+
 On 1 of 20 seeds with 28 peers, a store of 500 KB never finished its archive. It had 90 KB of garbage, but 3,400 bytes for relocation, less
 than one fragment. The likely cause is a pass of garbage collection that selected files for all of its space, lost some to other writes, and freed
 no file. A pass now selects further files for only half of that space.
