@@ -67,8 +67,9 @@ pub async fn close_loss(
         println!("No loss is open.");
         if merges_archives && key.is_none() {
             // An earlier run may have stopped between its closure and its last merge.
-            let bounds = (interval.start.to_string(), interval.end.map(|end| end.to_string()));
-            merge_archives(client, &bounds).await.context("cannot finish an earlier merge")?;
+            merge_archives(client, &interval, None)
+                .await
+                .context("cannot finish an earlier merge")?;
         }
     }
     ensure!(
