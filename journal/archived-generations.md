@@ -44,8 +44,9 @@ An upload in an open loss finds its key empty, and its version then outranks the
 | Which bit | Bit 32 | The lowest was tried first. It selects page segments and the shares of a repair. |
 | When | After the closure | In an open loss, a later archive may still retract the value, and later milliseconds are not merged yet. A provisional copy would be retracted as a key that the archives lack. |
 
-The copy is itself a marked upload, so a repeated merge finds it by its hash. The archived rows are deleted next. If a run stops between those two steps,
-and the copy is deleted and purged before the next run, that run stores it again. The model check does not cover the move.
+The copy is itself a marked upload, so a repeated merge finds it by its hash. The archived rows are deleted next. The first version took every absent key for free,
+so spares that returned late, or a run that stopped between those two steps, could store a deleted and purged copy again. Now a reading does not move once
+its range has purged a delete of this generation, and stays exportable. The model check does not cover the move.
 
 ## Model check
 

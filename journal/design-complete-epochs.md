@@ -41,7 +41,7 @@ Sync still copies the entry if fewer than 6 of its other sources have such an ep
 budget, and the answer is an error. A new kind of entry would fix that schedule, because one of the 5 others would have it.
 
 No protocol fixes every schedule. In A, 2 holders accept a first put, and it is refused. In B, 7 more accept it, and it is acknowledged. In both,
-before any further message, 3 of those 7 lose their disks and the other 4 fall silent for ever. The remaining peers have equal inputs, and
+before any further message, 3 of those 7 are rolled back to before the put, and the other 4 fall silent for ever. The remaining peers have equal inputs, and
 "absent" is a wrong answer in B. So the guarantees say that a failed write which loses over 2 holders can leave its key unavailable.
 
 ## A test whose fault has changed

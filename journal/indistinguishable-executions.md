@@ -119,7 +119,7 @@ The write of the lower generation is not lost: `write_in_a_generation_of_an_earl
 
 ## A replayed upload
 
-These two arguments were added later, and the review above does not cover them. The premises are that an upload is stored after an outage, and that a purge frees all space of a key.
+The premises are that an upload is stored after an outage, and that a purge frees all space of a key.
 
 `replay_undoes_no_delete_whose_tombstone_is_purged` and `replay_undoes_no_delete_whose_tombstone_a_put_has_replaced`. A peer records an attempt and crashes. In A, its accept reaches no holder. In B it is chosen.
 
@@ -129,9 +129,9 @@ These two arguments were added later, and the review above does not cover them. 
 The spool, the entries and the purge counters are equal at the replay. Storing the reading undoes a delete in B, and discarding it loses the reading in A. So the replay
 does neither: it sets the reading aside, and a person decides. This needs no assumption, and both tests pass.
 
-`replay_undoes_no_delete_after_an_unrecognized_restore`. At time t the spool has an upload without an attempt. In A, the peer stops at t. Another peer stores an upload at that key,
-which is deleted. In B, the peer stores its upload, that is deleted, and the spool returns to its bytes of t without a restore that the store recognizes. The spool and the key's tombstone
-are equal, because a tombstone has neither the hash nor the id of the value that it replaced. In A the upload is a new reading and must be stored, so B stores it too.
+`replay_undoes_no_purged_delete_after_an_unrecognized_restore`. At time t the spool has an upload without an attempt. In A, the peer stops at t, and its range purges the tombstone of another key.
+In B, the peer stores its upload, that is deleted and purged, and the spool returns to its bytes of t without a restore that the store recognizes. The spool, the absent key and the purge counter
+are equal. A is an ordinary restart during an outage, and must store the reading, so B stores it too.
 
-- *Setting it aside in both* is possible while the tombstone exists. After its purge, A includes every restart during an outage in a range that has ever purged, so ordinary outages would need a person.
+- **Refuted in part** by an independent reviewer, a model: the first version of this argument also covered a tombstone that still exists. Such an upload is now set aside.
 - *The file's inode and times* reveal a copy, but not a snapshot. *A position of the spool in the store* would reveal a rollback of the spool alone. It was not built, because the spool must work while the store is full or has failed.

@@ -29,7 +29,7 @@ An attempt records its key, the version of that key's tombstone if it has one, a
 | The key has | Conclusion | Result |
 | --- | --- | --- |
 | The reading | It was stored. | Acknowledged |
-| Another tombstone | A delete followed the attempt. | Discarded |
+| Another tombstone | A delete followed the attempt, but perhaps of a competing upload. | Set aside. It was discarded at first, which a reviewer showed to be a loss. |
 | No entry, and `purged <= w` | Its delete would have a counter above `w`, and would be visible. | Stored |
 | Another value, with a counter up to `w` or a `conditional_counter` below `w` | The attempt is no ancestor of that value. | Stored 1 ms later |
 | No entry or another value, otherwise | [None is possible](indistinguishable-executions.md#a-replayed-upload). | Set aside in an importable file |

@@ -55,12 +55,14 @@ impl ArchivedKey<'_> {
         displaced
     }
 
-    /// Returns the index of the key to which a displaced value moves, given the `entries` of the following
-    /// milliseconds. Returns `None` if none is free, or if a client may have deleted or replaced the moved value.
-    pub fn select_destination(&self, entries: &[Option<Entry>]) -> Option<usize> {
+    /// Returns the index of the key to which a displaced value moves, given the entries and purged counters of the
+    /// following milliseconds. Returns `None` if none is free, or if a client may have deleted or replaced the moved value.
+    pub fn select_destination(&self, states: &[(Option<Entry>, u64)]) -> Option<usize> {
         let first_counter = compute_first_counter(self.descriptor.get_generation());
-        for (index, entry) in entries.iter().enumerate() {
-            let Some(entry) = entry else { return Some(index) };
+        for (index, (entry, purged_counter)) in states.iter().enumerate() {
+            let Some(entry) = entry else {
+                return (*purged_counter <= first_counter + 1).then_some(index);
+            };
             if entry.may_follow_conditional_write(first_counter + 1) {
                 return None;
             }

@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod displaced_readings;
 mod fixture;
 mod hedge;
 mod peer_health;

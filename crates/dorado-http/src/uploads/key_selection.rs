@@ -28,6 +28,8 @@ pub struct UploadHistory {
     pub last_attempt: Option<Attempt>,
     /// True if the spool is from a backup, so that it may lack an attempt at any key.
     pub is_restored: bool,
+    /// True if an earlier process added the upload. Its spool may be from an unrecognized backup.
+    pub is_loaded: bool,
 }
 
 impl UploadHistory {
@@ -55,10 +57,14 @@ impl UploadHistory {
 
     /// Returns true if the upload may have been stored at a key with `base`, and then deleted or replaced.
     fn may_be_removed(&self, key_index: usize, base: &WriteBase) -> bool {
-        self.find_min_counter(key_index).is_some_and(|counter| match base.entry {
-            Some(entry) => entry.may_follow_conditional_write(counter),
-            None => base.purged_counter > counter,
-        })
+        let min_counter = self.find_min_counter(key_index);
+        // A mere restart must not count for an absent key or another upload, which are ordinary.
+        match base.entry {
+            Some(entry) => (min_counter
+                .or((self.is_loaded && !entry.is_upload()).then_some(MIN_COUNTER)))
+            .is_some_and(|counter| entry.may_follow_conditional_write(counter)),
+            None => min_counter.is_some_and(|counter| base.purged_counter > counter),
+        }
     }
 }
 
@@ -77,7 +83,8 @@ pub fn select_key_index(
         && let Some(tombstone) = bases.get(attempt.key_index).and_then(format_tombstone)
         && Some(tombstone) != attempt.tombstone
     {
-        return Err(UploadError::Deleted);
+        // The attempt may have lost to another upload, which was deleted instead.
+        return Err(UploadError::Undecided(attempt.key_index));
     }
     let get_hash = |index: usize| {
         bases[index].entry.filter(|entry| !entry.is_tombstone).map(|entry| entry.value_hash)
@@ -104,7 +111,7 @@ mod tests {
 
     /// Returns the base of a key with a value, or with a tombstone for `x`.
     fn create_base(value: &str, counter: u64, conditional_counter: u64) -> WriteBase {
-        let version = Version { counter, write_id: WriteId(7) };
+        let version = Version { counter, write_id: WriteId(7).with_upload_mark(true) };
         let entry = Entry::new(version, Some(value.as_bytes()).filter(|_| value != "x"));
         WriteBase {
             version,
@@ -119,7 +126,7 @@ mod tests {
 
     fn create_history(key_index: usize, base: WriteBase, min_counter: u64) -> UploadHistory {
         let attempt = UploadHistory::default().create_attempt(key_index, &base, min_counter);
-        UploadHistory { last_attempt: Some(attempt), is_restored: false }
+        UploadHistory { last_attempt: Some(attempt), ..UploadHistory::default() }
     }
 
     /// Selects a key for the value `a`, among those with `bases` and a free one.
@@ -143,8 +150,8 @@ mod tests {
         let tombstone = create_base("x", 4, 3);
         for (base, expected) in [
             (tombstone, "Ok(0)"),
-            (create_base("x", 2, 1), "Err(Deleted)"),
-            (create_absent_base(0), "Err(Deleted)"),
+            (create_base("x", 2, 1), "Err(Undecided(0))"),
+            (create_absent_base(0), "Err(Undecided(0))"),
         ] {
             assert_eq!(format_selection(&[tombstone], &create_history(0, base, 1)), expected);
         }
@@ -169,8 +176,22 @@ mod tests {
     }
 
     #[test]
+    fn upload_of_an_earlier_process_is_set_aside_only_for_the_entry_of_a_removed_upload() {
+        let history = UploadHistory { is_loaded: true, ..UploadHistory::default() };
+        for (base, expected) in [
+            (create_absent_base(9), "Ok(0)"),
+            (create_base("x", 2, 0), "Ok(0)"),
+            (create_base("x", 2, 1), "Err(Undecided(0))"),
+            (create_base("b", 3, 3), "Ok(1)"),
+            (create_base("b", 3, 1), "Err(Undecided(1))"),
+        ] {
+            assert_eq!(format_selection(&[base], &history), expected, "{base:?}");
+        }
+    }
+
+    #[test]
     fn restored_upload_is_set_aside_only_if_it_may_have_been_removed_from_some_key() {
-        let history = UploadHistory { last_attempt: None, is_restored: true };
+        let history = UploadHistory { last_attempt: None, is_restored: true, is_loaded: true };
         for (base, expected) in [
             (create_absent_base(1), "Ok(1)"),
             (create_absent_base(2), "Err(Undecided(1))"),

@@ -144,9 +144,7 @@ impl From<UploadError> for Refusal {
             UploadError::Request(RequestError::Forbidden(_)) => {
                 Refusal::Unauthorized(error.to_string())
             }
-            UploadError::Request(RequestError::Rejected(_))
-            | UploadError::Deleted
-            | UploadError::Undecided(_) => {
+            UploadError::Request(RequestError::Rejected(_)) | UploadError::Undecided(_) => {
                 Refusal::Invalid(StatusCode::CONFLICT, error.to_string())
             }
             error => Refusal::Unavailable(error.to_string()),

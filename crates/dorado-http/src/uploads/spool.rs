@@ -129,10 +129,11 @@ impl Spool {
         let is_restored =
             entry.is_loaded && entry.restore_rank != Some(self.node.get_restore_rank());
         let (spool, id, upload) = (self.clone(), entry.id, entry.upload.clone());
+        let is_loaded = entry.is_loaded;
         let write = tokio::spawn(async move {
             let last_attempt = spool.state.lock().get_last_attempt(id);
             let record_attempt = |attempt| spool.save_attempt(id, attempt);
-            let history = UploadHistory { last_attempt, is_restored };
+            let history = UploadHistory { last_attempt, is_restored, is_loaded };
             let result = write_upload(&spool.node, &upload, history, record_attempt).await;
             match &result {
                 Ok(()) => spool.save_record(Record::Acknowledged { id }).await,

@@ -29,8 +29,6 @@ pub enum UploadError {
     Request(#[from] RequestError),
     #[error("station has {MAX_READINGS_PER_TIME} other readings at this time; check its clock")]
     NoFreeKey,
-    #[error("the reading's key was deleted after an earlier attempt to write it")]
-    Deleted,
     /// The field is the first free key, in milliseconds after the upload's time.
     #[error(
         "the reading may have been stored and deleted, so it is set aside; see `dorado doctor`"
@@ -50,7 +48,7 @@ impl UploadError {
             UploadError::Request(error) => {
                 matches!(error, InvalidKey(_) | ValueTooLarge(_) | Forbidden(_) | Rejected(_))
             }
-            UploadError::NoFreeKey | UploadError::Deleted | UploadError::Undecided(_) => true,
+            UploadError::NoFreeKey | UploadError::Undecided(_) => true,
             UploadError::Unconfirmed | UploadError::Unrecorded(_) => false,
         }
     }

@@ -263,6 +263,11 @@ async fn replay_after_a_crash_at_any_record_repeats_no_reading_and_undoes_no_del
     }
 }
 
+fn format_spool_record(record: serde_json::Value) -> String {
+    let json = record.to_string();
+    format!("{}{json}", &blake3::hash(json.as_bytes()).to_hex()[..16])
+}
+
 #[tokio::test]
 async fn spooled_upload_is_not_written_while_its_attempt_cannot_be_recorded() {
     let fixture = Fixture::start().await;
@@ -271,14 +276,18 @@ async fn spooled_upload_is_not_written_while_its_attempt_cannot_be_recorded() {
     fixture.assert_reply(&format_update(15), "", 200, "success").await;
     fixture.cluster.get_client(0).delete("8812/2027-01-07T15:00:00.000Z").await.unwrap();
     let contents = std::fs::read_to_string(get_path("spool-0")).unwrap();
-    // The format version and the upload, as after an outage.
-    let records: Vec<_> = contents.trim().lines().take(2).collect();
+    // The format version and the upload, as after an outage, at the unwritten key of hour 14.
+    let mut records: Vec<_> = contents.trim().lines().take(2).map(String::from).collect();
+    let mut record: serde_json::Value = serde_json::from_str(&records[1][16..]).unwrap();
+    let time_ms = &mut record["added"]["upload"]["unix_time_ms"];
+    *time_ms = (time_ms.as_i64().unwrap() - 3_600_000).into();
+    records[1] = format_spool_record(record);
     std::fs::write(get_path("spool-2"), records.join("\n")).unwrap();
     // The first update replaces the file, which fails while this directory exists.
     std::fs::create_dir(get_path("spool-2.new")).unwrap();
     let console = start_listener(&fixture.cluster, &fixture.directory, 2).await;
 
-    for (hour, status) in [(15, 503), (16, 200)] {
+    for (hour, status) in [(14, 503), (16, 200)] {
         assert_eq!(send_request(&console, &format_update(hour), "").await.status, status);
     }
     assert_eq!(fixture.list_records().await.len(), 1);
@@ -303,11 +312,7 @@ async fn replay_undoes_no_delete_between_its_read_and_its_write() {
     });
     let padding =
         [json!({"added": {"id": 9, "upload": upload}}), json!({"acknowledged": {"id": 9}})];
-    records.extend(
-        padding
-            .map(|record| record.to_string())
-            .map(|json| format!("{}{json}", &blake3::hash(json.as_bytes()).to_hex()[..16])),
-    );
+    records.extend(padding.map(format_spool_record));
     let path = get_path("spool-2");
     std::fs::write(&path, records.join("\n")).unwrap();
 
@@ -383,17 +388,30 @@ async fn replay_undoes_no_delete_whose_tombstone_a_put_has_replaced() {
     .await;
 }
 
-/// The spool and the key are the same if another peer has stored the deleted reading.
+#[tokio::test]
+async fn replay_undoes_no_delete_after_an_unrecognized_restore() {
+    assert_restored_spool_keeps_reading_deleted(async |_, _| {}).await;
+}
+
+/// The spool and the key are the same after a restart in an outage, if the range has ever purged a tombstone.
 #[tokio::test]
 #[should_panic(expected = "the replay has stored a deleted reading")]
-async fn replay_undoes_no_delete_after_an_unrecognized_restore() {
+async fn replay_undoes_no_purged_delete_after_an_unrecognized_restore() {
+    assert_restored_spool_keeps_reading_deleted(wait_for_purge).await;
+}
+
+async fn assert_restored_spool_keeps_reading_deleted(
+    after_delete: impl AsyncFnOnce(&Client, &str),
+) {
     let fixture = Fixture::start().await;
     let get_path = |name: &str| fixture.directory.path().join(name);
     let update = format!("{UPDATE}&{LOGIN}&dateutc=2027-01-07+15:00:00&UV=1");
     fixture.assert_reply(&update, "", 200, "success").await;
     let contents = std::fs::read_to_string(get_path("spool-0")).unwrap();
     let client = fixture.cluster.get_client(0);
-    client.delete("8812/2027-01-07T15:00:00.000Z").await.unwrap();
+    let key = "8812/2027-01-07T15:00:00.000Z";
+    client.delete(key).await.unwrap();
+    after_delete(&client, key).await;
     // The format version and the upload.
     let (path, records) = (get_path("spool-2"), Vec::from_iter(contents.trim().lines().take(2)));
     std::fs::write(&path, records.join("\n")).unwrap();

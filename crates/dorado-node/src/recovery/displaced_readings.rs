@@ -67,14 +67,14 @@ impl Recovery {
         let next_index = keys.partition_point(|other| other <= key);
         for _ in 0..MAX_READINGS_PER_TIME {
             let bases = self.coordinator.read_bases(&keys, self.timeout).await?;
-            let entries = Vec::from_iter(bases.iter().map(|base| base.entry));
+            let states = Vec::from_iter(bases.iter().map(|base| (base.entry, base.purged_counter)));
             let is_copy = |other: Entry| other.is_upload() && other.value_hash == entry.value_hash;
-            if let Some(index) = entries.iter().position(|other| other.is_some_and(is_copy)) {
+            if let Some(index) = states.iter().position(|(other, _)| other.is_some_and(is_copy)) {
                 let read =
                     self.coordinator.read_key(&keys[index], KeyContent::StoredValue, self.timeout);
                 return Ok(read.await.is_ok_and(|page| page.missing.is_empty()));
             }
-            let Some(offset) = archived.select_destination(&entries[next_index..]) else { break };
+            let Some(offset) = archived.select_destination(&states[next_index..]) else { break };
             let index = next_index + offset;
             let write = Write { key: keys[index].clone(), value: Some(value.clone()) };
             let request =
@@ -82,6 +82,8 @@ impl Recovery {
             let approve = async |_| true;
             match self.coordinator.write_upload(request, approve, authority, self.timeout).await {
                 Err(RequestError::ConditionFailed { .. }) => {}
+                // In a full network, merging the later pages frees space for another run.
+                Err(RequestError::Unavailable(_) | RequestError::Backlogged) => break,
                 result => return result.map(|_| true),
             }
         }
