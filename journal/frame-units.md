@@ -33,6 +33,7 @@ If it misses a case, the result is a `KeyError` instead of a wrong mean.
 
 The exceptions are the calls that ignore an unknown name or create a column for it: `rename`, `replace`, `round`, `reindex`, `filter` and assignments. `frame.loc[mask, "t"] = nan` would have added a second,
 empty `t`. Those are all resolved. An assignment by name takes the unit from the value, or `frame["t"] = (frame["t"] - 32) / 1.8` would leave Celsius under `t[degF]`.
+A value without a unit first gave the bare name `t`. A review then replaced both frames' columns by arrays, and they mixed again. Such a column is now `t[from degF]`.
 
 | Also considered | Verdict |
 | --- | --- |

@@ -1,3 +1,4 @@
+import operator
 import pickle
 from collections.abc import Callable
 from datetime import UTC, date, datetime, timedelta, timezone
@@ -262,10 +263,31 @@ def test_assignment_by_name_replaces_the_column(unit_frames: list[pd.DataFrame])
     celsius["wind"] = celsius["wind"].interpolate()
     assert celsius.iloc[0, 2:].to_dict() == {"t[degC]": 11, "wind[m/s]": 2}
     fahrenheit["t"] = (fahrenheit["t"] - 32) / 1.8
-    assert fahrenheit.iloc[0, 2:].to_dict() == {"t": 10}
-    assert fahrenheit.attrs["units"] == {}
+    assert fahrenheit.iloc[0, 2:].to_dict() == {"t[from degF]": 10}
+    assert fahrenheit.attrs["units"]["t"] == "from degF"
     humid[["t", "rh"]] = humid[["t", "rh"]] * 2
-    assert humid.iloc[0, 2:].to_dict() == {"t": 24, "rh": 160}
+    assert humid.iloc[0, 2:].to_dict() == {"t[from degC]": 24, "rh[from %]": 160}
+
+
+@pytest.mark.parametrize(
+    "replace_column",
+    [
+        lambda frame: frame.__setitem__("t", frame["t"].to_numpy()),
+        lambda frame: frame.__setitem__("t", frame["t"].map(float)),
+        lambda frame: frame.__setitem__("t", frame["t"].apply(float)),
+        lambda frame: frame.__setitem__("t", operator.itruediv(frame["t"], 1)),
+        lambda frame: frame.loc.__setitem__((slice(None), "t"), frame["t"] * 1),
+    ],
+)
+def test_replaced_columns_neither_mix_nor_claim_their_old_unit(
+    unit_frames: list[pd.DataFrame], replace_column: Callable[[pd.DataFrame], None]
+) -> None:
+    for frame in unit_frames:
+        replace_column(frame)
+    means = pd.concat(unit_frames).filter(like="t[").mean()
+    assert means.to_dict() == {"t[from degC]": 11, "t[from degF]": 50}
+    with pytest.raises(dorado.MixedUnitsError):
+        pd.concat(frame["t"] for frame in unit_frames)
 
 
 def test_combining_compatible_frames_keeps_their_units(unit_frames: list[pd.DataFrame]) -> None:

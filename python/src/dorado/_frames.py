@@ -15,6 +15,7 @@ import pandas as pd
 
 from ._labels import (
     collect_units,
+    derive_label,
     list_units,
     map_unique_names,
     require_one_unit,
@@ -30,8 +31,11 @@ _COMBINING_METHOD_NAMES = [
     *("__add__", "__sub__", "__lt__", "__le__", "__gt__", "__ge__"),
     *("clip", "combine", "combine_first", "fillna", "mask", "update", "where"),
 ]
-# The methods whose result has another unit, as in a conversion.
-_SCALING_METHOD_NAMES = ["mul", "div", "truediv", "__mul__", "__rmul__", "__truediv__"]
+# The methods whose result may have another unit, as in a conversion.
+_SCALING_METHOD_NAMES = [
+    *("mul", "div", "truediv", "__mul__", "__rmul__", "__truediv__", "__imul__", "__itruediv__"),
+    "map",
+]
 # The methods of a `DataFrame`, and their parameters that name columns.
 _COLUMN_PARAMETERS = {
     **dict.fromkeys(["agg", "aggregate", "transform"], "func"),
@@ -74,6 +78,9 @@ def _create_indexer_class(base: Any) -> Any:
 
         def __setitem__(self, key: Any, value: Any) -> None:
             super().__setitem__(_resolve_location(self.obj, key), value)
+            is_pair = self.obj.ndim == 2 and isinstance(key, tuple) and len(key) == 2
+            if is_pair and isinstance(key[0], slice) and key[0] == slice(None):
+                _relabel_replaced_columns(self.obj, key[1], value)
 
     return ReadingsIndexer
 
@@ -147,16 +154,8 @@ class ReadingsFrame(_NameResolver, pd.DataFrame):  # type: ignore[misc,unused-ig
     _constructor_sliced = property(lambda _: ReadingsSeries)
 
     def __setitem__(self, key: Any, value: Any) -> None:
-        """A column that is replaced by its name gets the unit of ``value``, which may have none."""
-        labels = resolve_names(key, self.columns)
-        super().__setitem__(labels, value)
-        if isinstance(key, str | list) and labels is not key and self.columns.nlevels == 1:
-            pairs = [(key, labels)] if isinstance(key, str) else zip(key, labels, strict=True)
-            value_names = map_unique_names(_list_labels(value))
-            renamed = {label: value_names.get(name, name) for name, label in pairs if name != label}
-            if any(label != new_label for label, new_label in renamed.items()):
-                self.columns = pd.Index([renamed.get(label, label) for label in self.columns])
-                self.attrs["units"] = collect_units(self.columns)
+        super().__setitem__(resolve_names(key, self.columns), value)
+        _relabel_replaced_columns(self, key, value)
 
     def __setattr__(self, name: str, value: Any) -> None:
         if not name.startswith("_") and not hasattr(type(self), name) and name in self:
@@ -181,6 +180,19 @@ def _list_labels(table: Any) -> list[Hashable]:
     if isinstance(table, pd.DataFrame):
         return list(table.columns)
     return [table.name] if isinstance(table, pd.Series) else []
+
+
+def _relabel_replaced_columns(frame: Any, key: Any, value: Any) -> None:
+    """Gives the columns that ``key`` selects by name the unit of ``value``, or a derived one."""
+    if not isinstance(key, str | list) or frame.columns.nlevels > 1:
+        return
+    names = [key] if isinstance(key, str) else key
+    value_labels = map_unique_names(label for label in _list_labels(value) if split_label(label)[1])
+    pairs = zip(names, resolve_names(names, frame.columns), strict=True)
+    renamed = {old: value_labels.get(name, derive_label(old)) for name, old in pairs if name != old}
+    if any(old != new for old, new in renamed.items()):
+        frame.columns = pd.Index([renamed.get(label, label) for label in frame.columns])
+        frame.attrs["units"] = collect_units(frame.columns)
 
 
 def _check_series_units(operands: Iterable[object]) -> None:
@@ -227,8 +239,7 @@ def _wrap_scaling_method(method: Method) -> Method:
         if isinstance(result, pd.Series):
             result.name = split_label(result.name)[0]
         elif isinstance(result, pd.DataFrame):
-            names = {label: name for name, label in map_unique_names(result.columns).items()}
-            result.columns = result.columns.map(lambda label: names.get(label, label))
+            result.columns = result.columns.map(derive_label)
         return result
 
     return remove_units
@@ -266,6 +277,7 @@ def _wrap_methods(table_class: Any, names: Iterable[str], wrap: Callable[[Method
 for _table_class in (ReadingsSeries, ReadingsFrame):
     _wrap_methods(_table_class, ["__finalize__"], _wrap_finalizer)
     _wrap_methods(_table_class, _SCALING_METHOD_NAMES, _wrap_scaling_method)
+_wrap_methods(ReadingsSeries, ["apply", "transform"], _wrap_scaling_method)
 _wrap_methods(ReadingsSeries, _COMBINING_METHOD_NAMES, _wrap_combining_method)
 for _name in _COLUMN_PARAMETERS:
     _wrap_methods(ReadingsFrame, [_name], partial(_wrap_selecting_method, _name))

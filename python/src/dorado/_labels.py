@@ -22,6 +22,12 @@ def split_label(label: Hashable) -> tuple[Hashable, str]:
     return (match[1], match[2]) if match else (label, "")
 
 
+def derive_label(label: Hashable) -> Hashable:
+    """Returns ``t[from degF]`` for ``t[degF]``: the label of values that may have been converted."""
+    name, unit = split_label(label)
+    return f"{name}[from {unit.removeprefix('from ')}]" if unit else label
+
+
 def map_unique_names(labels: Iterable[Hashable]) -> dict[Hashable, Hashable]:
     """Returns the label of each name that only one of ``labels`` has."""
     groups = defaultdict(set)
