@@ -126,12 +126,6 @@ impl Client {
         Ok(Scan::new(self.clone(), response.into_body()))
     }
 
-    /// Returns the page of stations from `start`: the empty string, or a page's `next_key`.
-    pub async fn list_stations(&self, start: &str) -> Result<StationPage, ClientError> {
-        let request = self.build_request(Method::GET, "/v1/stations", &[("start", start.into())]);
-        self.fetch_json(request, Bytes::new()).await
-    }
-
     /// Returns the range that owns `key`, and its holders.
     pub async fn locate(&self, key: &str) -> Result<Location, ClientError> {
         self.fetch_json(self.build_key_request(Method::GET, "locate", key), Bytes::new()).await

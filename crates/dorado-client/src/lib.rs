@@ -50,6 +50,6 @@ pub use reading::format_reading_key;
 pub use recovery::*;
 pub use retention::{PolicyReceipt, RetentionPolicy, SignedPolicy};
 pub use scan::{Scan, ScanParameters};
-pub use stations::{Station, StationPage};
+pub use stations::{RegionQuery, Station, StationDetails, StationPage};
 pub use status::Status;
 pub use types::*;

@@ -3,13 +3,15 @@
 use bytes::Bytes;
 use hyper::{Method, header::ACCEPT};
 
-use crate::{Client, ClientError, Scan, Timestamp, codec::StreamFormat};
+use crate::{Client, ClientError, RegionQuery, Scan, Timestamp, codec::StreamFormat};
 
 /// The parameters of `GET /v1/readings`. The default is every reading of every station.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ReadingsQuery {
     /// The stations, or none for all.
     pub stations: Vec<String>,
+    /// Of those, only the ones in this region.
+    pub region: RegionQuery,
     /// The inclusive start of the period.
     pub since: Option<Timestamp>,
     /// Its exclusive end.
@@ -48,6 +50,7 @@ impl ReadingsQuery {
         {
             parameters.extend(values.iter().map(|value| (name, value.clone())));
         }
+        parameters.extend(self.region.list_query_parameters());
         parameters
     }
 }

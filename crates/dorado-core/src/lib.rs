@@ -46,6 +46,7 @@ pub mod rectangle;
 pub mod referral;
 pub mod region;
 pub mod register;
+pub mod registry_key;
 pub mod relocation;
 pub mod repair_plan;
 pub mod repair_policy;

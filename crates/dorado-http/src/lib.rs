@@ -125,6 +125,8 @@ impl Api {
             .add_route("scan_keys", "scan", scan::handle_scan)
             .add_route("query_readings", "readings", routes::readings::handle_readings)
             .add_route("list_stations", "stations", stations::handle_stations)
+            .add_route("update_station", "put", routes::registry::handle_update)
+            .add_route("remove_station", "delete", routes::registry::handle_remove)
             .add_route("list_ranges", "ranges", damage::handle_ranges)
             .add_route("list_unavailable_keys", "unavailable", damage::handle_unavailable)
             .add_route("write_batch", "batch", batch::handle_batch)

@@ -35,6 +35,8 @@ use crate::{
         scan::handle_scan,
         crate::routes::readings::handle_readings,
         stations::handle_stations,
+        crate::routes::registry::handle_update,
+        crate::routes::registry::handle_remove,
         damage::handle_ranges,
         damage::handle_unavailable,
         batch::handle_batch,

@@ -7,6 +7,7 @@
 
 use std::fmt;
 
+use dorado_core::registry_key::split_registry_key;
 use dorado_core::{PeerId, packing};
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +26,7 @@ const PROOF_PREFIX: &[u8] = b"dorado authority proof 1\0";
 pub enum Scope {
     /// Every key.
     Operator,
-    /// The keys that start with this station's name and `/`.
+    /// The keys that start with this station's name and `/`, and its keys in the registry.
     Station(String),
     /// Nothing.
     Reader,
@@ -36,6 +37,7 @@ impl Scope {
     pub fn check_write(&self, key: &[u8]) -> Result<(), AccessError> {
         let is_own_key = |station: &str| {
             key.strip_prefix(station.as_bytes()).is_some_and(|rest| rest.starts_with(b"/"))
+                || split_registry_key(key).is_some_and(|(_, owner)| owner == station)
         };
         match self {
             Scope::Operator => Ok(()),

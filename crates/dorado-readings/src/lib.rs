@@ -15,12 +15,15 @@ mod key;
 mod label;
 pub mod query;
 mod reading;
+pub mod region;
 mod request_target;
 pub mod time;
 mod unit_symbols;
 mod units;
 mod upload;
 mod value;
+
+pub use dorado_core::registry_key::split_registry_key;
 
 pub use decoder::Decoder;
 pub use key::{InvalidKey, check_station, create_reading_key, split_reading_key};

@@ -17,7 +17,7 @@ from ._errors import (
     PeerUnreachableError,
     PreconditionFailedError,
 )
-from ._question import Question, Stations
+from ._question import Question, Region, Stations
 from ._readings import IncompleteReadingsError
 from ._scan import ClosedLoss, IncompleteScanError, MissingInterval, Record, Scan, ScanSummary
 
@@ -37,6 +37,7 @@ __all__ = [
     "PreconditionFailedError",
     "Question",
     "Record",
+    "Region",
     "Scan",
     "ScanSummary",
     "WriteReceipt",
@@ -52,7 +53,7 @@ def readings(station: Stations = None, **question: Unpack[Question]) -> "pd.Data
         return client.readings(station, **question)
 
 
-def stations() -> "pd.DataFrame":
+def stations(**region: Unpack[Region]) -> "pd.DataFrame":
     """Returns :meth:`Client.stations` from the default local cluster, or else the default peer."""
     with connect() as client:
-        return client.stations()
+        return client.stations(**region)

@@ -11,7 +11,7 @@ from urllib.parse import quote
 
 import pyarrow as pa
 
-from ._blocks import RECORD_COLUMNS, TIMESTAMP
+from ._blocks import RECORD_COLUMNS
 from ._discovery import (
     TOKEN_VARIABLE,
     Endpoint,
@@ -20,9 +20,10 @@ from ._discovery import (
     select_default_finder,
 )
 from ._errors import ApiError
-from ._question import Question, Stations, create_request
+from ._question import Question, Region, Stations, create_request
 from ._readings import TableReader, convert_to_frame
-from ._scan import IncompleteScanError, MissingInterval, Record, Scan, ScanRequest, find_interval
+from ._scan import Record, Scan, ScanRequest, find_interval
+from ._stations import read_stations
 from ._transport import Transport
 
 if TYPE_CHECKING:
@@ -139,35 +140,40 @@ class Client:
         request = create_request(self._transport, station, question)
         return TableReader(request, lambda table: table).read_table()
 
-    def stations(self) -> "pd.DataFrame":
-        """Returns the columns ``station``, ``first_time`` and ``last_time``, in key order.
+    def stations(self, **region: Unpack[Region]) -> "pd.DataFrame":
+        """Returns the stations in key order, with their first and last times and their entries.
+
+        Args:
+            region: See :class:`Region`. The default is every station.
 
         Raises:
             IncompleteScanError: If stations may be missing.
         """
-        rows: list[dict[str, str | None]] = []
-        next_key: str | None = ""
-        while next_key is not None:
-            parameters = {"start": next_key}
-            with self._transport.open_response("GET", "/v1/stations", parameters) as response:
-                page = json.load(response)
-            if missing := page["missing"]:
-                raise IncompleteScanError(
-                    [MissingInterval(gap["start"], gap["end"], gap["reason"]) for gap in missing]
-                )
-            rows += page["stations"]
-            next_key = page["next_key"]
-        types: dict[str, pa.DataType] = {
-            "station": pa.string(),
-            "first_time": TIMESTAMP,
-            "last_time": TIMESTAMP,
-        }
-        columns = {
-            name: pa.array([row[name] for row in rows], pa.string()).cast(column_type)
-            for name, column_type in types.items()
-        }
-        frame: pd.DataFrame = pa.table(columns).to_pandas()
-        return frame
+        return read_stations(self._transport, region)
+
+    def set_station(
+        self,
+        station: str,
+        *,
+        latitude: float | None = None,
+        longitude: float | None = None,
+        elevation: float | None = None,
+        name: str | None = None,
+    ) -> None:
+        """Sets the given members of the station's entry in the registry. The others stay."""
+        numbers = {"latitude": latitude, "longitude": longitude, "elevation": elevation}
+        members = {key: float(number) for key, number in numbers.items() if number is not None}
+        body = json.dumps({**members, "name": name}, allow_nan=False).encode()
+        self._change_entry("POST", station, body)
+
+    def remove_station(self, station: str) -> None:
+        """Removes the station's entry from the registry. Its readings stay."""
+        self._change_entry("DELETE", station, None)
+
+    def _change_entry(self, method: str, station: str, body: bytes | None) -> None:
+        parameters = {"station": station}
+        with self._transport.open_response(method, "/v1/registry", parameters, body) as response:
+            response.read()
 
     def close(self) -> None:
         """Closes the idle connections."""

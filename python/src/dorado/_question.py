@@ -1,6 +1,6 @@
 """The parameters of a question about readings, which the peer answers."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal, TypedDict
 
 from ._blocks import READING_COLUMNS
@@ -12,7 +12,21 @@ Stations = str | Iterable[str] | None
 Statistic = Literal["mean", "min", "max"]
 
 
-class Question(TypedDict, total=False):
+class Region(TypedDict, total=False):
+    """The keyword arguments that select registered stations by their coordinates.
+
+    Attributes:
+        near: A latitude and a longitude.
+        radius: The distance from ``near``, such as ``"50km"``.
+        bbox: The west, south, east and north of a box.
+    """
+
+    near: Sequence[float] | str | None
+    radius: str | None
+    bbox: Sequence[float] | str | None
+
+
+class Question(Region, total=False):
     """The keyword arguments of :meth:`Client.readings`.
 
     Attributes:
@@ -38,9 +52,23 @@ class Question(TypedDict, total=False):
     time_zone: str | None
 
 
-def create_request(transport: Transport, station: Stations, question: Question) -> ScanRequest:
-    if unknown_names := question.keys() - Question.__annotations__.keys():
+def check_keywords(keywords: Mapping[str, object], expected_type: type) -> None:
+    if unknown_names := keywords.keys() - expected_type.__annotations__.keys():
         raise TypeError(f"unexpected keyword argument {min(unknown_names)!r}")
+
+
+def format_region(region: Region) -> dict[str, str | None]:
+    def join_numbers(numbers: Sequence[float] | str | None) -> str | None:
+        if numbers is None or isinstance(numbers, str):
+            return numbers
+        return ",".join(map(str, numbers))
+
+    near, bbox = join_numbers(region.get("near")), join_numbers(region.get("bbox"))
+    return {"near": near, "radius": region.get("radius"), "bbox": bbox}
+
+
+def create_request(transport: Transport, station: Stations, question: Question) -> ScanRequest:
+    check_keywords(question, Question)
     since, until = format_period(question.get("last"), question.get("since"), question.get("until"))
     options = {
         "latest": question.get("latest") or None,
@@ -49,6 +77,7 @@ def create_request(transport: Transport, station: Stations, question: Question) 
         "aggregate": _list_names("aggregate", question.get("aggregate")),
         "every": question.get("every"),
         "time_zone": question.get("time_zone"),
+        **format_region(question),
     }
     stations = _list_names("station", station)
     for name in stations or []:

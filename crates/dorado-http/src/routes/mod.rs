@@ -11,6 +11,7 @@ pub mod leave;
 pub mod network;
 pub mod overview;
 pub mod readings;
+pub mod registry;
 pub mod retention;
 pub mod scan;
 pub mod stations;

@@ -13,6 +13,7 @@ mod overload;
 mod preconditions;
 mod raw_http;
 mod readings;
+mod registry;
 mod revocation;
 mod scan;
 mod stations;

@@ -1,6 +1,8 @@
 //! One record of a scan as a row of a table.
 
-use dorado_readings::{Decoder, Field, Label, Reading, Value, split_reading_key};
+use dorado_readings::{
+    Decoder, Field, Label, Reading, Value, split_reading_key, split_registry_key,
+};
 use jiff::Timestamp;
 
 use super::OtherValues;
@@ -52,8 +54,11 @@ impl<'a> Row<'a> {
             Some(Err(error)) => error.to_string(),
             None => "key is not a station and a time".to_owned(),
         };
-        other_values.count += 1;
-        other_values.first.get_or_insert_with(|| (key.to_owned(), cause));
+        // Every backup has the registry, so it is no reason for a warning.
+        if split_registry_key(key.as_bytes()).is_none() {
+            other_values.count += 1;
+            other_values.first.get_or_insert_with(|| (key.to_owned(), cause));
+        }
         let mut fields = vec![match str::from_utf8(value) {
             Ok(text) => create_field("$text", text.into()),
             Err(_) => create_field("$base64", base64_simd::STANDARD.encode_to_string(value).into()),

@@ -11,6 +11,7 @@ mod readings;
 mod retry;
 mod scan;
 mod selection;
+mod station;
 mod stations;
 mod target;
 mod unavailable;
@@ -74,6 +75,9 @@ pub enum ClientCommand {
     Readings(readings::ReadingsArguments),
     /// List the stations, with the times of their first and last readings
     Stations(stations::StationsArguments),
+    /// Set or remove a station's coordinates, elevation and name
+    #[command(subcommand)]
+    Station(station::StationCommand),
     /// Store the readings in CSV, JSON Lines or Parquet files. Run it again to resume
     Import(Box<import::ImportArguments>),
     /// Print the completion script for a shell
@@ -131,6 +135,7 @@ pub async fn run_client_command(command: ClientCommand) -> anyhow::Result<ExitCo
             })
         }
         ClientCommand::DeleteRange(arguments) => delete_range::run_delete_range(arguments).await,
+        ClientCommand::Station(command) => station::run_station_command(command).await,
         ClientCommand::Stations(arguments) => stations::run_stations(arguments).await,
         ClientCommand::Import(arguments) => import::run_import(*arguments).await,
         ClientCommand::Completions { shell } => {

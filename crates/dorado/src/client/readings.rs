@@ -10,6 +10,7 @@ use super::{
     retry::retry_while_overloaded,
     scan::{Format, OutputFlags, export_records},
     selection::SelectedScan,
+    station::RegionFlags,
 };
 
 /// The arguments of `readings`.
@@ -18,6 +19,8 @@ pub struct ReadingsArguments {
     /// A station. Repeat it for several [default: all]
     #[arg(long = "station", value_name = "STATION", value_parser = parse_station)]
     stations: Vec<String>,
+    #[command(flatten)]
+    region: RegionFlags,
     #[command(flatten)]
     period: PeriodFlags,
     /// Only each station's last reading of the period
@@ -51,6 +54,7 @@ pub async fn run_readings(arguments: ReadingsArguments) -> anyhow::Result<ExitCo
     let period = arguments.period.create_period(Timestamp::now())?;
     let query = ReadingsQuery {
         stations,
+        region: arguments.region.create_query()?,
         since: period.since,
         until: period.until,
         latest,

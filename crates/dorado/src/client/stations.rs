@@ -2,13 +2,14 @@
 
 use std::process::ExitCode;
 
-use dorado_client::Station;
+use dorado_client::{Station, StationDetails};
 use dorado_tables::export::escape_for_terminal;
 
 use super::{
     Target,
     scan::{INCOMPLETE_EXIT_CODE, report_closed_losses, report_missing_intervals},
     selection::is_connection_error,
+    station::RegionFlags,
 };
 use crate::terminal::write_output;
 
@@ -19,11 +20,14 @@ pub struct StationsArguments {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    region: RegionFlags,
+    #[command(flatten)]
     target: Target,
 }
 
 /// Prints the stations, a page at a time.
 pub async fn run_stations(arguments: StationsArguments) -> anyhow::Result<ExitCode> {
+    let region = arguments.region.create_query()?;
     let client = arguments.target.connect().await?;
     // The name is last, as only its width varies.
     let format_row =
@@ -32,18 +36,22 @@ pub async fn run_stations(arguments: StationsArguments) -> anyhow::Result<ExitCo
         if arguments.json { String::new() } else { format_row("first", "last", "station") };
     let (mut next_key, mut exit_code) = (Some(String::new()), ExitCode::SUCCESS);
     while let Some(start) = next_key {
-        let page = match client.list_stations(&start).await {
+        let page = match client.list_stations_in(&region, &start).await {
             Err(error) if is_connection_error(&error) => {
                 eprintln!("list is incomplete: {error}");
                 return Ok(ExitCode::from(INCOMPLETE_EXIT_CODE));
             }
             result => result?,
         };
-        for row @ Station { station, first_time, last_time } in &page.stations {
+        for row @ Station { station, first_time, last_time, details } in &page.stations {
             let [first, last] = [first_time, last_time].map(|time| time.as_deref().unwrap_or("-"));
             text += &match arguments.json {
                 true => serde_json::to_string(row)? + "\n",
-                false => format_row(first, last, &escape_for_terminal(station)),
+                false => format_row(
+                    first,
+                    last,
+                    &escape_for_terminal(&describe_station(station, details.as_ref())),
+                ),
             };
         }
         let is_output_open = write_output(std::mem::take(&mut text).as_bytes())?;
@@ -55,4 +63,14 @@ pub async fn run_stations(arguments: StationsArguments) -> anyhow::Result<ExitCo
         next_key = page.next_key.filter(|_| is_output_open);
     }
     Ok(exit_code)
+}
+
+/// Returns `8812`, or `8812  (Garden, 52.56,13.09, 35 m)` if it is registered.
+fn describe_station(station: &str, details: Option<&StationDetails>) -> String {
+    let Some(StationDetails { latitude, longitude, elevation, name }) = details else {
+        return station.to_owned();
+    };
+    let position = latitude.zip(*longitude).map(|(north, east)| format!("{north},{east}"));
+    let parts = [name.clone(), position, elevation.map(|meters| format!("{meters} m"))];
+    format!("{station}  ({})", Vec::from_iter(parts.into_iter().flatten()).join(", "))
 }

@@ -104,7 +104,7 @@ async fn print_deletions(client: &Client, policy: &RetentionPolicy) -> anyhow::R
     let (mut station_count, mut affected_count) = (0, 0);
     while let Some(start) = next_key {
         let page = client.list_stations(&start).await?;
-        for Station { station, first_time, last_time } in &page.stations {
+        for Station { station, first_time, last_time, .. } in &page.stations {
             station_count += 1;
             unknown_stations.remove(station);
             let get_cutoff = |period_s| {

@@ -16,6 +16,7 @@ use self::{parameters::parse_question, stations::answer_question};
 use crate::{
     openapi::ReadingsBody,
     request::{ApiRequest, ApiResult},
+    routes::registry::RegionParameters,
 };
 
 /// Read the readings of stations, or their statistics
@@ -23,6 +24,7 @@ use crate::{
     get, path = "/v1/readings", operation_id = "query_readings",
     params(
         ("station" = Option<Vec<String>>, Query, description = "A station. Repeat it for several; by default all."),
+        RegionParameters,
         ("last" = Option<String>, Query, description = "From this long ago, such as `30d`"),
         ("since" = Option<String>, Query, description = "From this time, which is UTC unless it has an offset"),
         ("until" = Option<String>, Query, description = "To before this time"),

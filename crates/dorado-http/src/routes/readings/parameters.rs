@@ -7,6 +7,7 @@ use dorado_core::KeyInterval;
 use dorado_readings::{
     check_station,
     query::{Aggregation, MAX_CLOCK_SKEW, Period, Projection, Statistic},
+    region::Region,
     time::{TimeOptions, parse_time_zone},
 };
 use jiff::tz::TimeZone;
@@ -14,7 +15,7 @@ use jiff::tz::TimeZone;
 use crate::{
     error::{ApiError, ErrorCode},
     request::ApiRequest,
-    routes::scan::parse_bounds,
+    routes::{registry::parse_region, scan::parse_bounds},
     uri::{Query, create_parameter_error},
 };
 
@@ -28,6 +29,8 @@ pub enum Rows {
 pub struct Question {
     /// In the order of their keys. Empty for all stations.
     pub stations: Vec<String>,
+    /// Of those, only the ones in this region.
+    pub region: Option<Region>,
     pub period: Period,
     /// No key outside these bounds is read.
     pub bounds: KeyInterval,
@@ -79,8 +82,17 @@ pub fn parse_question(request: &ApiRequest) -> Result<Question, ApiError> {
         field_names: query.list_texts("field").map(String::from).collect(),
         units: query.parse_with("units", str::parse)?,
     };
-    let bounds = parse_bounds(request);
-    Ok(Question { stations, period, bounds, projection, rows, keys_only, timeout: request.timeout })
+    let (region, bounds) = (parse_region(query)?, parse_bounds(request));
+    Ok(Question {
+        stations,
+        region,
+        period,
+        bounds,
+        projection,
+        rows,
+        keys_only,
+        timeout: request.timeout,
+    })
 }
 
 fn parse_aggregation(query: &Query) -> Result<Option<Aggregation>, ApiError> {

@@ -2,7 +2,9 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use dorado_core::{Key, KeyInterval, loss::unite_losses, page::PAGE_BYTES};
+use dorado_core::{
+    Key, KeyInterval, loss::unite_losses, page::PAGE_BYTES, reading_key::split_station,
+};
 use dorado_node::{MemoryAccount, MemoryCharge, Node, Record, ScanEvent, ScanSummary};
 use futures::{Stream, stream};
 use tokio::{sync::mpsc, task::JoinHandle};
@@ -65,15 +67,15 @@ pub async fn answer_question(
         Rows::Latest => (LATEST_READING_BYTES, MAX_CONCURRENT_STATION_COUNT),
         Rows::Statistics(_) => (STATION_BYTES, MAX_CONCURRENT_STATION_COUNT),
     };
-    let listing_bytes =
-        if question.stations.is_empty() { compute_page_bytes(LISTED_STATION_COUNT) } else { 0 };
+    let is_listed = question.stations.is_empty() || question.region.is_some();
+    let listing_bytes = if is_listed { compute_page_bytes(LISTED_STATION_COUNT) } else { 0 };
     let answer = Answer {
         node,
         _reservation: account.reserve_bytes(station_bytes + listing_bytes).await,
         account,
         station_bytes,
-        stations: question.stations.iter().cloned().collect(),
-        listing_start: question.stations.is_empty().then(|| question.bounds.start.clone()),
+        stations: if is_listed { VecDeque::new() } else { question.stations.clone().into() },
+        listing_start: is_listed.then(|| find_station_start(&question.bounds.start)),
         tasks: VecDeque::new(),
         concurrent_count,
         question: Arc::new(question),
@@ -86,6 +88,11 @@ pub async fn answer_question(
             None => (ScanEvent::Summary(answer.into_summary()), None),
         })
     })
+}
+
+/// Returns the start of the station that has `key`, or else `key`.
+fn find_station_start(key: &Key) -> Key {
+    split_station(key).map_or(key.clone(), |(station, _)| key[..=station.len()].into())
 }
 
 impl Answer {
@@ -153,15 +160,29 @@ impl Answer {
     async fn list_stations(&mut self, start: Key) {
         let bounds = &self.question.bounds;
         let lister = Lister::new(self.node.clone(), self.question.timeout);
-        let found = lister.find_stations(start, LISTED_STATION_COUNT).await;
-        let names = found.first_keys.iter().filter_map(|key| key.split_once('/'));
-        self.stations.extend(names.map(|(station, _)| station.to_owned()));
-        self.listing_start = found.next_key.filter(|key| bounds.ends_after(key));
+        let (missing, next_key) = match &self.question.region {
+            Some(region) => {
+                let page = lister.list_members(start, Some(region), LISTED_STATION_COUNT).await;
+                let named = &self.question.stations;
+                let names = page.members.into_iter().map(|member| member.station);
+                self.stations.extend(names.filter(|name| named.is_empty() || named.contains(name)));
+                (page.missing, page.next_key)
+            }
+            None => {
+                let found = lister.find_stations(start, LISTED_STATION_COUNT).await;
+                let names = found.first_keys.iter().filter_map(|key| key.split_once('/'));
+                self.stations.extend(names.map(|(station, _)| station.to_owned()));
+                (found.missing, found.next_key)
+            }
+        };
+        self.listing_start = next_key.filter(|key| bounds.ends_after(key));
         let is_selected = |interval: &KeyInterval| interval.overlaps(bounds);
-        (self.summary.missing)
-            .extend(found.missing.into_iter().filter(|gap| is_selected(&gap.interval)));
+        (self.summary.missing).extend(missing.into_iter().filter(|gap| is_selected(&gap.interval)));
         let losses = lister.take_closed_losses().into_iter();
-        self.summary.closed_losses.extend(losses.filter(|loss| is_selected(&loss.interval)));
+        self.summary.closed_losses.extend(losses.filter(|loss| {
+            // A loss in the registry may have removed any station from a region.
+            self.question.region.is_some() || is_selected(&loss.interval)
+        }));
     }
 
     fn into_summary(mut self) -> ScanSummary {

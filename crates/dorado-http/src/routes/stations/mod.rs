@@ -3,6 +3,7 @@
 mod skip_scan;
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -11,18 +12,21 @@ use std::{
 };
 
 use axum::{Extension, Json, response::IntoResponse};
-use dorado_client::{Station, StationPage, Timestamp, format_reading_key};
+use dorado_client::{Station, StationDetails, StationPage, Timestamp, format_reading_key};
 use dorado_core::{
     Direction, Key, KeyInterval,
     loss::{ClosedLoss, unite_losses},
 };
 use dorado_node::{MissingCause, MissingInterval, Node, ScanEvent, ScanRequest, ScanSummary};
-use dorado_readings::split_reading_key;
+use dorado_readings::{region::Region, split_reading_key};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
 use self::skip_scan::{CONCURRENT_SCAN_COUNT, FoundStations, find_stations};
-use super::scan::{convert_closed_loss, convert_missing_interval};
+use super::{
+    registry::{RegionParameters, parse_region, read_entries, search_region},
+    scan::{convert_closed_loss, convert_missing_interval},
+};
 use crate::request::{ApiRequest, ApiResult};
 
 const DEFAULT_LIMIT: u64 = 1000;
@@ -46,19 +50,23 @@ const SEARCH_KEY_COUNTS: [u64; 3] = [1, 64, 64];
             "limit" = Option<u64>, Query, minimum = 1, maximum = 10_000,
             description = "Maximum number of stations, by default 1000",
         ),
+        ("no_times" = Option<bool>, Query, description = "Do not read the times, which is faster"),
+        RegionParameters,
     ),
     responses((status = 200, description = "One page. Check `complete`.", body = StationPage)),
 )]
 pub async fn handle_stations(node: Node, request: ApiRequest) -> ApiResult {
     let limit = request.query.parse_integer("limit", 1..=MAX_LIMIT)?.unwrap_or(DEFAULT_LIMIT);
     let start = request.query.get_text("start").unwrap_or_default().into();
+    let region = parse_region(&request.query)?;
+    let has_times = !request.query.parse_flag("no_times")?;
     let account = request.body.get_account().clone();
     let charge = account.reserve_bytes(compute_page_bytes(limit as usize)).await;
     let lister = &Lister::new(node, request.timeout);
-    let FoundStations { first_keys, mut missing, next_key } =
-        lister.find_stations(start, limit as usize).await;
-    let (stations, station_gaps): (Vec<_>, Vec<_>) = stream::iter(first_keys)
-        .map(|first_key| lister.describe_station(first_key))
+    let PageMembers { members, mut missing, next_key } =
+        lister.list_members(start, region.as_ref(), limit as usize).await;
+    let (stations, station_gaps): (Vec<_>, Vec<_>) = stream::iter(members)
+        .map(|member| lister.describe_station(member, has_times))
         .buffered(CONCURRENT_SCAN_COUNT)
         .unzip()
         .await;
@@ -77,6 +85,21 @@ pub async fn handle_stations(node: Node, request: ApiRequest) -> ApiResult {
 /// Returns the memory for listing a page of `station_count` stations.
 pub fn compute_page_bytes(station_count: usize) -> usize {
     SCAN_BYTES + station_count * STATION_BYTES
+}
+
+/// A station of a page, before its times are read.
+#[derive(Default)]
+pub struct Member {
+    pub station: String,
+    first_key: Option<String>,
+    details: Option<StationDetails>,
+}
+
+/// Every selected station below `next_key`, apart from those in `missing`.
+pub struct PageMembers {
+    pub members: Vec<Member>,
+    pub missing: Vec<MissingInterval>,
+    pub next_key: Option<Key>,
 }
 
 /// The scans of keys for one page of stations.
@@ -98,6 +121,50 @@ impl Lister {
         find_stations(start, limit, scan_keys).await
     }
 
+    /// Returns the stations of `region`, or else those that have a key or an entry in the registry.
+    pub async fn list_members(
+        &self,
+        start: Key,
+        region: Option<&Region>,
+        limit: usize,
+    ) -> PageMembers {
+        let (node, mut bounds) = (&self.node, KeyInterval { start: start.clone(), end: None });
+        let (found, entries) = match region {
+            Some(region) => (
+                FoundStations::default(),
+                search_region(node, region, &bounds, limit, self.timeout).await,
+            ),
+            None => {
+                let found = self.find_stations(start, limit).await;
+                bounds.end.clone_from(&found.next_key);
+                (found, read_entries(node, None, &bounds, limit, self.get_timeout()).await)
+            }
+        };
+        self.closed_losses.lock().extend(entries.closed_losses);
+        let mut members = BTreeMap::<Key, Member>::new();
+        for key in found.first_keys {
+            let (station, _) = key.split_once('/').expect("the key of a station has `/`");
+            let (start, station) = (format!("{station}/").into(), station.to_owned());
+            members.insert(start, Member { station, first_key: Some(key), details: None });
+        }
+        for (station, details) in entries.stations {
+            let member = members.entry(format!("{station}/").into());
+            member.or_insert(Member { station, ..Member::default() }).details = Some(details);
+        }
+        let next_keys = [found.next_key, entries.next_key, members.keys().nth(limit).cloned()];
+        let next_key = next_keys.into_iter().flatten().min();
+        members.retain(|start, _| next_key.as_ref().is_none_or(|next| start < next));
+        let missing = found.missing.into_iter().chain(entries.missing).collect();
+        PageMembers { members: members.into_values().collect(), missing, next_key }
+    }
+
+    fn get_timeout(&self) -> Duration {
+        match self.has_timed_out.load(Ordering::Relaxed) {
+            true => self.timeout / RETRY_TIMEOUT_DIVISOR,
+            false => self.timeout,
+        }
+    }
+
     /// Returns the closed losses that the scans have met.
     pub fn take_closed_losses(&self) -> Vec<ClosedLoss> {
         let mut closed_losses = std::mem::take(&mut *self.closed_losses.lock());
@@ -105,14 +172,22 @@ impl Lister {
         closed_losses
     }
 
-    async fn describe_station(&self, first_key: String) -> (Station, Vec<MissingInterval>) {
-        let (name, _) = first_key.split_once('/').expect("the key of a station has `/`");
+    async fn describe_station(
+        &self,
+        member: Member,
+        has_times: bool,
+    ) -> (Station, Vec<MissingInterval>) {
+        let Member { station, first_key, details } = member;
+        if !has_times {
+            return (Station { station, first_time: None, last_time: None, details }, Vec::new());
+        }
+        let name = &station;
         // A time starts with a digit, and `:` follows the digits.
         let select_keys =
             |end: String| KeyInterval { start: format!("{name}/0").into(), end: Some(end.into()) };
         let all_times = select_keys(format!("{name}/:"));
         let past_times = select_keys(format_reading_key(name, Timestamp::now() + MAX_CLOCK_OFFSET));
-        let (first_time, mut missing) = match extract_time(&first_key) {
+        let (first_time, mut missing) = match first_key.as_deref().and_then(extract_time) {
             None => self.find_time(all_times.clone(), Direction::Forward).await,
             time => (time, Vec::new()),
         };
@@ -121,7 +196,7 @@ impl Lister {
             found => found,
         };
         missing.extend(last_missing);
-        (Station { station: name.into(), first_time, last_time }, missing)
+        (Station { station, first_time, last_time, details }, missing)
     }
 
     /// Returns the time of the first reading of `interval` in `direction`, or the intervals that hide it.
@@ -148,11 +223,7 @@ impl Lister {
         direction: Direction,
         limit: u64,
     ) -> (Vec<String>, ScanSummary) {
-        let timeout = match self.has_timed_out.load(Ordering::Relaxed) {
-            true => self.timeout / RETRY_TIMEOUT_DIVISOR,
-            false => self.timeout,
-        };
-        let limit = Some(limit);
+        let (limit, timeout) = (Some(limit), self.get_timeout());
         let mut events =
             self.node.scan(ScanRequest { interval, direction, limit, keys_only: true, timeout });
         let mut keys = Vec::new();

@@ -20,6 +20,7 @@ const STEP_KEY_COUNT: u64 = 16;
 const LONG_STEP_KEY_COUNT: u64 = 1024;
 
 /// Every station below `next_key`, apart from those in `missing`.
+#[derive(Default)]
 pub struct FoundStations {
     pub first_keys: Vec<String>,
     pub missing: Vec<MissingInterval>,
@@ -101,6 +102,8 @@ impl Walk {
         let Some(next_key) = summary.next_key else { return };
         let mut end = interval.end;
         let (start, key_count) = match keys.last().and_then(|key| extract_station(key)) {
+            // No station has these keys, of which the registry has two for each.
+            None if next_key.starts_with(b"/") => ("0".into(), STEP_KEY_COUNT),
             None => (next_key, LONG_STEP_KEY_COUNT),
             Some(name) => {
                 if let Some(bound) = find_split_bound(name, end.as_ref()) {
