@@ -142,6 +142,7 @@ impl Client {
                     code: "http_error".into(),
                     message: status.to_string(),
                     current_version: None,
+                    retry_after_s: None,
                 },
             };
         Err(ClientError::Api { status: status.as_u16(), code, message })

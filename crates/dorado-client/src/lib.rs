@@ -48,7 +48,7 @@ pub use jiff::Timestamp;
 pub use query::ReadingsQuery;
 pub use reading::format_reading_key;
 pub use recovery::*;
-pub use retention::{PolicyReceipt, RetentionPolicy, SignedPolicy};
+pub use retention::{PolicyReceipt, RetentionPolicy, SignedPolicy, StationRate};
 pub use scan::{Scan, ScanParameters};
 pub use stations::{RegionQuery, Station, StationDetails, StationPage};
 pub use status::Status;

@@ -1,6 +1,9 @@
 //! The network's retention policy.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroU64,
+};
 
 use bytes::Bytes;
 use hyper::Method;
@@ -34,6 +37,21 @@ pub struct RetentionPolicy {
     pub station_periods_s: BTreeMap<String, Option<u64>>,
     /// True if the operator has turned spares off.
     pub disables_spares: bool,
+    /// The rate of each station whose credential has none. Null is unlimited.
+    pub default_station_rate: Option<StationRate>,
+    /// The stations that may not write.
+    pub suspended_stations: BTreeSet<String>,
+}
+
+/// The bytes of keys and values that a station may write in a period.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StationRate {
+    /// The bytes.
+    #[schema(value_type = u64, minimum = 1)]
+    pub byte_count: NonZeroU64,
+    /// The period.
+    #[schema(value_type = u64, minimum = 1)]
+    pub period_s: NonZeroU64,
 }
 
 /// A retention policy with the signature of the root key.

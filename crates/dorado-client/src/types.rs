@@ -42,6 +42,9 @@ pub struct ErrorDetail {
     /// If a write's condition is false, the version of the key's value. Absent if it has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub current_version: Option<String>,
+    /// If a station has used its rate, the seconds after which to send the write again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_s: Option<u64>,
 }
 
 /// The acknowledgement of a put or a delete.

@@ -61,6 +61,7 @@ pub mod search;
 pub mod slot_set;
 pub mod spares;
 pub mod split;
+pub mod station_limits;
 pub mod survey;
 pub mod survivor_marks;
 pub mod timing;

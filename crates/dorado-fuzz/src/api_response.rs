@@ -76,6 +76,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
     StreamFormat::Frames.append_summary(&mut scan, &summary);
 
     let error = ErrorDetail {
+        retry_after_s: None,
         code: "unavailable".into(),
         message: "9 of 14 answered".into(),
         current_version: None,

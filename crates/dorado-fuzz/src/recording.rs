@@ -1,6 +1,7 @@
 //! Records the calls of a simulated cluster, as seeds that follow the wire format when it changes.
 
 use std::{
+    num::NonZeroU64,
     sync::{Arc, LazyLock},
     time::Duration,
 };
@@ -14,6 +15,7 @@ use dorado_core::{
     packing::Rows,
     page::{Digest, PageQuery},
     quorum::DATA_FRAGMENT_COUNT,
+    station_limits::WriteRate,
     wire,
 };
 use dorado_net::Subject;
@@ -22,8 +24,8 @@ use dorado_node::messages::{
     FetchCachedFragments, FetchInterval, FetchSegments, FindArchives, FindUnlistedReplicas,
     InspectEntries, ListAbsentAddresses, ListAbsentWitnesses, ListFormerHolders, ListFragments,
     ListHeldIntervals, ListPageEnds, OfferGeneration, PeerRequest, PrepareKeys, ProbeTraffic,
-    ReadArchives, ReadCutoffs, ReadVote, RecallPosition, RegisterArchive, ReleaseWrites, Request,
-    RequestAdmission, RequestClosure, ShownPosition,
+    QuotaAccount, ReadArchives, ReadCutoffs, ReadVote, RecallPosition, RegisterArchive,
+    ReleaseWrites, Request, RequestAdmission, RequestClosure, ReserveQuota, ShownPosition,
 };
 use dorado_node::{Node, ScanRequest, Write};
 use futures::{FutureExt, StreamExt};
@@ -197,7 +199,10 @@ fn record_cluster() -> Recording {
     let prepare = PrepareKeys { minimum_round: 1, keys: Rows(vec![("key".into(), ())]) }.into();
     let release = ReleaseWrites(Rows(vec![("key".into(), Default::default())])).into();
     let admission = RequestAdmission { required_bytes: 1 }.into();
-    for request in [inspection, closure, discard, prepare, release, admission] {
+    let rate = WriteRate { byte_count: NonZeroU64::MIN, period_s: NonZeroU64::MIN };
+    let account = QuotaAccount { station_hash: 1, rate };
+    let quota = ReserveQuota { account, id: 1, byte_count: 1, is_settled: false }.into();
+    for request in [inspection, closure, discard, prepare, release, admission, quota] {
         let response = responder(0, wire::encode(&Request::Range(range.clone(), request)));
         simulation.run_future(response).expect("peer 0 is running");
     }

@@ -41,6 +41,7 @@ pub enum ErrorCode {
     Unavailable,
     Overloaded,
     Backlogged,
+    RateLimited,
 }
 
 impl ErrorCode {
@@ -53,7 +54,7 @@ impl ErrorCode {
                 &message[message.ceil_char_boundary(message.len() - MAX_MESSAGE_BYTES / 3)..];
             message = format!("{head}...{tail}");
         }
-        ApiError { code: self, message, current_version: None }
+        ApiError { code: self, message, current_version: None, retry_after_s: None }
     }
 
     fn get_status_and_name(self) -> (StatusCode, &'static str) {
@@ -76,6 +77,7 @@ impl ErrorCode {
             }
             ErrorCode::ValueTooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "value_too_large"),
             ErrorCode::BodyTooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "body_too_large"),
+            ErrorCode::RateLimited => (StatusCode::TOO_MANY_REQUESTS, "rate_limited"),
             ErrorCode::NotInitialized => (StatusCode::SERVICE_UNAVAILABLE, "not_initialized"),
             ErrorCode::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, UNAVAILABLE_CODE),
             ErrorCode::Overloaded => (StatusCode::SERVICE_UNAVAILABLE, "overloaded"),
@@ -91,6 +93,8 @@ pub struct ApiError {
     pub message: String,
     /// The version of the value that has made the condition of a write false.
     pub current_version: Option<Version>,
+    /// The value of the `Retry-After` header.
+    pub retry_after_s: Option<u64>,
 }
 
 impl ApiError {
@@ -110,6 +114,10 @@ impl From<RequestError> for ApiError {
             RequestError::ConditionFailed { current } => {
                 let error = ErrorCode::PreconditionFailed.with_message(error.to_string());
                 return ApiError { current_version: current, ..error };
+            }
+            RequestError::RateLimited { retry_after_s, .. } => {
+                let error = ErrorCode::RateLimited.with_message(error.to_string());
+                return ApiError { retry_after_s: Some(retry_after_s), ..error };
             }
             RequestError::NotInitialized { .. } => ErrorCode::NotInitialized,
             RequestError::Backlogged => ErrorCode::Backlogged,
@@ -137,6 +145,7 @@ impl From<ApiError> for ErrorDetail {
             code: error.code.get_status_and_name().1.into(),
             message: error.message,
             current_version: error.current_version.as_ref().map(Version::to_string),
+            retry_after_s: error.retry_after_s,
         }
     }
 }
@@ -145,8 +154,10 @@ impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let (code, status) = (self.code, self.code.get_status_and_name().0);
         let etag_header = self.current_version.map(create_etag_header);
+        let retry_header = self.retry_after_s.map(|seconds| [(header::RETRY_AFTER, seconds)]);
         let mut response =
-            (status, etag_header, Json(ErrorBody { error: self.into() })).into_response();
+            (status, etag_header, retry_header, Json(ErrorBody { error: self.into() }))
+                .into_response();
         let (name, value) = match code {
             ErrorCode::Unauthorized => (header::WWW_AUTHENTICATE, "Bearer"),
             // The rest of the body may never be read, so the connection cannot be reused.

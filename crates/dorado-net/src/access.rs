@@ -1,14 +1,14 @@
 //! Clients' credentials, and the proof with which a coordinator writes on a client's behalf.
 //!
-//! The root key signs a grant: a scope and a public key. The credential is that grant with its
-//! private key. A coordinator that is shown the credential signs its own peer id with that key, and
+//! The root key signs a grant: a scope, its limits and a public key. The credential is that grant with
+//! its private key. A coordinator that is shown the credential signs its own peer id with that key, and
 //! sends holders only the result. So a holder, which knows the sender of every request from TLS,
 //! can verify the authority but cannot use it.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use dorado_core::registry_key::split_registry_key;
-use dorado_core::{PeerId, packing};
+use dorado_core::{PeerId, packing, station_limits::WriteRate};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -51,6 +51,61 @@ impl Scope {
     }
 }
 
+/// How much and for how long a credential may be used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CredentialLimits {
+    /// The rate of a station, in place of the network's default.
+    pub rate: Option<WriteRate>,
+    /// The Unix time from which the credential is refused.
+    pub expiry_time_s: Option<u64>,
+}
+
+impl CredentialLimits {
+    /// Returns true if the credential is refused at `unix_time`.
+    pub fn has_expired(&self, unix_time: Duration) -> bool {
+        self.expiry_time_s.is_some_and(|time_s| unix_time.as_secs() >= time_s)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "EncodedGrant", into = "EncodedGrant")]
+struct Grant {
+    scope: Scope,
+    limits: CredentialLimits,
+}
+
+/// A grant without limits has the encoding of its [`Scope`], as in released tokens.
+#[derive(Serialize, Deserialize)]
+enum EncodedGrant {
+    Operator,
+    Station(String),
+    Reader,
+    Limited(Scope, CredentialLimits),
+}
+
+impl From<Grant> for EncodedGrant {
+    fn from(Grant { scope, limits }: Grant) -> EncodedGrant {
+        match scope {
+            _ if limits != CredentialLimits::default() => EncodedGrant::Limited(scope, limits),
+            Scope::Operator => EncodedGrant::Operator,
+            Scope::Station(station) => EncodedGrant::Station(station),
+            Scope::Reader => EncodedGrant::Reader,
+        }
+    }
+}
+
+impl From<EncodedGrant> for Grant {
+    fn from(encoded: EncodedGrant) -> Grant {
+        let scope = match encoded {
+            EncodedGrant::Limited(scope, limits) => return Grant { scope, limits },
+            EncodedGrant::Operator => Scope::Operator,
+            EncodedGrant::Station(station) => Scope::Station(station),
+            EncodedGrant::Reader => Scope::Reader,
+        };
+        Grant { scope, limits: CredentialLimits::default() }
+    }
+}
+
 /// Why a credential is not accepted, or may not write a key.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AccessError {
@@ -71,6 +126,12 @@ pub enum AccessError {
     /// The root key has revoked the credential.
     #[error("credential {0} is revoked")]
     Revoked(KeyId),
+    /// The clock of the peer that checks the credential has passed its expiry time.
+    #[error("credential {0} has expired: ask the network's operator for a new one")]
+    Expired(KeyId),
+    /// The network's policy lists this station as suspended.
+    #[error("the network's operator has suspended station {0:?}")]
+    Suspended(String),
     /// The request has no credential.
     #[error(
         "a peer's own API token is read-only: a write requires a station or operator credential"
@@ -92,8 +153,8 @@ pub enum AccessError {
     },
 }
 
-fn encode_grant(scope: &Scope, public_key: &[u8; 32]) -> Vec<u8> {
-    [GRANT_PREFIX, &packing::encode(&(scope, public_key))].concat()
+fn encode_grant(grant: &Grant, public_key: &[u8; 32]) -> Vec<u8> {
+    [GRANT_PREFIX, &packing::encode(&(grant, public_key))].concat()
 }
 
 fn encode_delegation(peer: PeerId) -> Vec<u8> {
@@ -103,7 +164,7 @@ fn encode_delegation(peer: PeerId) -> Vec<u8> {
 /// A client's secret, which it sends to a coordinator as its bearer token.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AccessCredential {
-    scope: Scope,
+    grant: Grant,
     key: SecretKey,
     root_signature: Signature,
 }
@@ -111,14 +172,26 @@ pub struct AccessCredential {
 impl RootKey {
     /// Creates a credential with a new random key.
     pub fn issue_credential(&self, scope: Scope) -> AccessCredential {
-        self.issue_credential_from_seed(scope, SecretKey::generate().0)
+        self.issue_limited_credential(scope, CredentialLimits::default())
+    }
+
+    /// Creates a credential with `limits` and a new random key.
+    pub fn issue_limited_credential(
+        &self,
+        scope: Scope,
+        limits: CredentialLimits,
+    ) -> AccessCredential {
+        self.sign_grant(Grant { scope, limits }, SecretKey::generate())
     }
 
     /// Creates the credential that `seed` determines.
     pub fn issue_credential_from_seed(&self, scope: Scope, seed: [u8; 32]) -> AccessCredential {
-        let key = SecretKey(seed);
-        let root_signature = self.0.sign_bytes(&encode_grant(&scope, &key.get_public_key()));
-        AccessCredential { scope, key, root_signature }
+        self.sign_grant(Grant { scope, limits: CredentialLimits::default() }, SecretKey(seed))
+    }
+
+    fn sign_grant(&self, grant: Grant, key: SecretKey) -> AccessCredential {
+        let root_signature = self.0.sign_bytes(&encode_grant(&grant, &key.get_public_key()));
+        AccessCredential { grant, key, root_signature }
     }
 }
 
@@ -140,13 +213,18 @@ impl AccessCredential {
 
     /// Returns what the credential may write.
     pub fn get_scope(&self) -> &Scope {
-        &self.scope
+        &self.grant.scope
+    }
+
+    /// Returns its rate and its expiry time.
+    pub fn get_limits(&self) -> CredentialLimits {
+        self.grant.limits
     }
 
     /// Returns the proof that lets `coordinator`, and no other peer, write with this credential.
     pub fn create_proof(&self, coordinator: PeerId) -> AuthorityProof {
         AuthorityProof {
-            scope: self.scope.clone(),
+            grant: self.grant.clone(),
             public_key: self.key.get_public_key(),
             root_signature: self.root_signature,
             signature: self.key.sign_bytes(&encode_delegation(coordinator)),
@@ -157,7 +235,7 @@ impl AccessCredential {
 /// Shows that one peer may write within a scope. It is not secret.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct AuthorityProof {
-    scope: Scope,
+    grant: Grant,
     public_key: [u8; 32],
     root_signature: Signature,
     signature: Signature,
@@ -169,21 +247,26 @@ impl AuthorityProof {
         KeyId::from_public_key(&self.public_key)
     }
 
+    /// Returns the limits of the credential, which [`AuthorityProof::verify`] also verifies.
+    pub fn get_limits(&self) -> CredentialLimits {
+        self.grant.limits
+    }
+
     /// Returns the scope in which `sender` may write. It costs two signature verifications, and
     /// does not consider revocations.
     pub fn verify(&self, root: &RootPublicKey, sender: PeerId) -> Result<&Scope, AccessError> {
-        if !self.root_signature.is_valid(&root.0, &encode_grant(&self.scope, &self.public_key)) {
+        if !self.root_signature.is_valid(&root.0, &encode_grant(&self.grant, &self.public_key)) {
             return Err(AccessError::ForeignCredential);
         }
         if !self.signature.is_valid(&self.public_key, &encode_delegation(sender)) {
             return Err(AccessError::InvalidProof { credential: self.get_id(), peer: sender });
         }
-        Ok(&self.scope)
+        Ok(&self.grant.scope)
     }
 }
 
 impl fmt::Debug for AuthorityProof {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.debug_tuple("AuthorityProof").field(&self.get_id()).field(&self.scope).finish()
+        formatter.debug_tuple("AuthorityProof").field(&self.get_id()).field(&self.grant).finish()
     }
 }

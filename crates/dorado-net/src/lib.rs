@@ -14,7 +14,7 @@ mod station_logins;
 mod trace;
 mod transport;
 
-pub use access::{AccessCredential, AccessError, AuthorityProof, Scope};
+pub use access::{AccessCredential, AccessError, AuthorityProof, CredentialLimits, Scope};
 pub use code::CodeError;
 pub use identity::{IdentityError, KeyId, PeerKey, RootKey, RootPublicKey};
 pub use options::{ConnectionLimits, DIAL_BURST_SECONDS, FOREGROUND_DIAL_TOKENS, TransportOptions};

@@ -54,6 +54,18 @@ pub enum RequestError {
          with more space; send it again"
     )]
     Backlogged,
+    /// The station has used its rate. Nothing was written.
+    #[error(
+        "write refused: station {station:?} may write {rate}; send it again in {retry_after_s} s"
+    )]
+    RateLimited {
+        /// The name of the station.
+        station: String,
+        /// The rate of its credential, or the network's default.
+        rate: dorado_core::station_limits::WriteRate,
+        /// The time in which it earns the refused bytes, up to one period.
+        retry_after_s: u64,
+    },
     /// Too few peers answered before the timeout. A write may or may not take effect.
     #[error("{0}")]
     Unavailable(String),

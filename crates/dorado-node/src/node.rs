@@ -80,7 +80,7 @@ impl Node {
 
     pub(crate) fn get_authority(&self) -> Result<&Arc<Authority>, AccessError> {
         let authority = self.authority.as_ref().ok_or(AccessError::NoCredential)?;
-        self.supervisor.get_peer().ring.check_not_revoked(authority.id)?;
+        self.supervisor.get_peer().ring.check_credential(authority.id, authority.limits)?;
         Ok(authority)
     }
 

@@ -193,6 +193,13 @@ fn cutoffs_and_policies_keep_their_encodings() {
         default_period_s: Some(86_400),
         station_periods_s,
         disables_spares: true,
+        station_limits: dorado_core::station_limits::StationLimits {
+            default_rate: Some(dorado_core::station_limits::WriteRate {
+                byte_count: 10_000_000.try_into().unwrap(),
+                period_s: 86_400.try_into().unwrap(),
+            }),
+            suspended_stations: ["7".into()].into(),
+        },
     };
     let mut descriptor = create_descriptor("a", None, Activity::Cold);
     Arc::make_mut(&mut descriptor).cutoffs =

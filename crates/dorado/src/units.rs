@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use dorado_core::station_limits::WriteRate;
 
 /// Returns the bytes of a size such as `4MB` or `1.5GiB`.
 pub fn parse_size(text: &str) -> Result<u64, String> {
@@ -26,6 +27,40 @@ pub fn parse_rate(text: &str) -> Result<u64, String> {
     byte_rate.ok_or_else(|| {
         "expected a positive rate in kbit, Mbit, Gbit, KB, MB, GB, KiB, MiB or GiB".to_owned()
     })
+}
+
+/// Returns the rate of `SIZE/PERIOD`, such as `10MB/day` or `500KB/10min`.
+pub fn parse_write_rate(text: &str) -> Result<WriteRate, String> {
+    const EXPECTATION: &str =
+        "expected SIZE/PERIOD with a period of whole seconds, such as 10MB/day";
+    let (size, period) = text.split_once('/').ok_or(EXPECTATION)?;
+    if !size.contains(char::is_alphabetic) {
+        return Err(format!("the size has no unit: {EXPECTATION}"));
+    }
+    let count = if period.trim().starts_with(char::is_alphabetic) { "1" } else { "" };
+    let period = parse_long_duration(&format!("{count}{}", period.trim()))?;
+    let period_s = Some(period.as_secs()).filter(|_| period.subsec_nanos() == 0);
+    Ok(WriteRate {
+        byte_count: parse_size(size.trim())?.try_into().map_err(|_| EXPECTATION)?,
+        period_s: period_s.and_then(|seconds| seconds.try_into().ok()).ok_or(EXPECTATION)?,
+    })
+}
+
+/// Returns a text that [`parse_write_rate`] accepts.
+pub fn format_write_rate(rate: WriteRate) -> String {
+    let period = humantime::format_duration(Duration::from_secs(rate.period_s.get()));
+    format!("{}/{period}", ByteSize(rate.byte_count.get()).display().si())
+}
+
+/// Returns a duration such as `90min` or `1y`, from 1 s to 100 years.
+pub fn parse_long_duration(text: &str) -> Result<Duration, String> {
+    let text = text.to_lowercase();
+    if text.split(|c: char| !c.is_alphabetic()).any(|unit| unit == "m") {
+        return Err("`m` is ambiguous: write min or months".into());
+    }
+    (parse_duration_up_to(&text, Duration::from_secs(36_525 * 86_400)))
+        .filter(|duration| duration.as_secs() > 0)
+        .ok_or_else(|| "expected a duration from 1s to 100y, such as 12h or 30d".to_owned())
 }
 
 /// Returns a duration such as `3s` or `500ms`, from 10 ms to 1 hour.
@@ -67,6 +102,23 @@ mod tests {
             [("20Mbit", 2_500_000), ("8 kbps", 1000), ("1Gbit/s", 125_000_000), ("2MiB", 2 << 20)];
         for (text, expected_byte_rate) in cases {
             assert_eq!(parse_rate(text), Ok(expected_byte_rate), "{text}");
+        }
+    }
+
+    #[test]
+    fn write_rate_has_a_size_and_a_period() {
+        for (text, expected) in [
+            ("10MB/day", (10_000_000, 86_400)),
+            ("10 mb / Day", (10_000_000, 86_400)),
+            ("500KB/10min", (500_000, 600)),
+            ("1KB/s", (1000, 1)),
+        ] {
+            let rate = parse_write_rate(text).unwrap();
+            assert_eq!((rate.byte_count.get(), rate.period_s.get()), expected, "{text}");
+            assert_eq!(parse_write_rate(&format_write_rate(rate)), Ok(rate));
+        }
+        for text in ["10MB", "10/day", "0MB/day", "1MB/0s", "1MB/m", "1MB/1500ms", "1MB/"] {
+            assert!(parse_write_rate(text).is_err(), "{text}");
         }
     }
 

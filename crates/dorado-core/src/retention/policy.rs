@@ -5,7 +5,11 @@ use std::{collections::BTreeMap, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use super::Cutoffs;
-use crate::{KeyInterval, reading_key::split_station};
+use crate::{
+    KeyInterval,
+    reading_key::split_station,
+    station_limits::{MAX_SUSPENDED_STATION_COUNT, StationLimits},
+};
 
 /// The stations of a policy that may have a period of their own.
 pub(super) const MAX_STATION_PERIOD_COUNT: usize = 64;
@@ -31,9 +35,15 @@ pub enum PolicyError {
     /// A period has this many seconds.
     #[error("a period of {0} s is below {MIN_PERIOD_S} s")]
     ShortPeriod(u64),
+    /// This many stations are suspended.
+    #[error(
+        "{0} stations are suspended, the limit is {MAX_SUSPENDED_STATION_COUNT}: revoke some instead"
+    )]
+    TooManySuspensions(usize),
 }
 
-/// How long readings are kept, and whether they have spares. A period is in seconds, and `None` is for ever.
+/// How long readings are kept, whether they have spares, and what stations may write.
+/// A period is in seconds, and `None` is for ever.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RetentionPolicy {
     /// The policy with the highest serial number applies.
@@ -46,6 +56,9 @@ pub struct RetentionPolicy {
     /// it is only for a network without churn. See `journal/admission.md`.
     #[serde(default)]
     pub disables_spares: bool,
+    /// The default rate, and the suspended stations.
+    #[serde(default)]
+    pub station_limits: StationLimits,
 }
 
 fn get_rise_s(period_s: u64) -> u64 {
@@ -55,6 +68,10 @@ fn get_rise_s(period_s: u64) -> u64 {
 impl RetentionPolicy {
     /// Fails if a period, a station's name or the number of stations is out of bounds.
     pub fn validate(&self) -> Result<(), PolicyError> {
+        let suspended_count = self.station_limits.suspended_stations.len();
+        if suspended_count > MAX_SUSPENDED_STATION_COUNT {
+            return Err(PolicyError::TooManySuspensions(suspended_count));
+        }
         let mut stations = self.station_periods_s.keys();
         if stations.len() > MAX_STATION_PERIOD_COUNT {
             return Err(PolicyError::TooManyStations(stations.len()));

@@ -103,7 +103,7 @@ fn period_of_a_station_applies_to_no_other() {
         serial: 1,
         default_period_s: Some(2 * DAY_S),
         station_periods_s,
-        disables_spares: false,
+        ..Default::default()
     };
     let cutoffs = policy.compute_cutoffs(Duration::from_secs(3 * DAY_S));
     let expired = list_keys().into_iter().filter(|key| cutoffs.is_expired(key));

@@ -1,7 +1,7 @@
 //! The routes behind `dorado network retention`. The root key signs elsewhere.
 
 use axum::{Json, response::IntoResponse};
-use dorado_client::{ErrorBody, PolicyReceipt, RetentionPolicy, SignedPolicy};
+use dorado_client::{ErrorBody, PolicyReceipt, RetentionPolicy, SignedPolicy, StationRate};
 use dorado_node::Node;
 
 use crate::request::{ApiRequest, ApiResult};
@@ -17,9 +17,20 @@ pub async fn handle_get_policy(node: Node, _request: ApiRequest) -> ApiResult {
         default_period_s,
         station_periods_s,
         disables_spares,
+        station_limits,
     } = node.read_retention_policy().await;
-    Ok(Json(RetentionPolicy { serial, default_period_s, station_periods_s, disables_spares })
-        .into_response())
+    let default_station_rate = (station_limits.default_rate)
+        .map(|rate| StationRate { byte_count: rate.byte_count, period_s: rate.period_s });
+    let suspended_stations = station_limits.suspended_stations;
+    Ok(Json(RetentionPolicy {
+        serial,
+        default_period_s,
+        station_periods_s,
+        disables_spares,
+        default_station_rate,
+        suspended_stations,
+    })
+    .into_response())
 }
 
 /// Apply and spread a retention policy that the root key has signed

@@ -120,11 +120,18 @@ enum Refusal {
     Invalid(StatusCode, String),
     /// The reading may or may not be stored, and the console should send it again.
     Unavailable(String),
+    /// The console should send the reading again after this many seconds.
+    RateLimited(u64, String),
 }
 
 impl Refusal {
     fn record_and_respond(self, statistics: &UploadStatistics) -> Response {
+        let retry_header = match self {
+            Refusal::RateLimited(seconds, _) => Some([(header::RETRY_AFTER, seconds)]),
+            _ => None,
+        };
         let (status, cause) = match self {
+            Refusal::RateLimited(_, cause) => (StatusCode::TOO_MANY_REQUESTS, cause),
             Refusal::Unauthorized(cause) => (StatusCode::UNAUTHORIZED, cause),
             Refusal::Invalid(status, cause) => (status, cause),
             Refusal::Unavailable(cause) => (StatusCode::SERVICE_UNAVAILABLE, cause),
@@ -134,7 +141,8 @@ impl Refusal {
             _ => format!("ERROR: {cause}"),
         };
         statistics.record_refusal(status, cause);
-        (status, [(header::X_CONTENT_TYPE_OPTIONS, "nosniff")], line + "\n").into_response()
+        (status, retry_header, [(header::X_CONTENT_TYPE_OPTIONS, "nosniff")], line + "\n")
+            .into_response()
     }
 }
 
@@ -246,6 +254,12 @@ impl Uploads {
         let (entry, spool_result) = self.spool.add_upload(upload, retry_period).await;
         let write = self.spool.write_entry(&entry);
         let result = if is_realtime { timeout_at(deadline, write).await } else { Ok(write.await) };
+        let retry_after_s = match &result {
+            Ok(Err(UploadError::Request(RequestError::RateLimited { retry_after_s, .. }))) => {
+                Some(*retry_after_s)
+            }
+            _ => None,
+        };
         let cause = match result {
             Ok(Ok(())) => {
                 self.spool.confirm_entry(&entry);
@@ -255,13 +269,17 @@ impl Uploads {
             Ok(Err(error)) => error.to_string(),
             Err(_) => format!("not acknowledged within {REALTIME_REPLY_TIMEOUT:?}"),
         };
-        Err(Refusal::Unavailable(match spool_result {
+        let cause = match spool_result {
             Ok(()) => format!("{cause}; this peer has spooled the reading, and will retry"),
             Err(error) => {
                 tracing::warn!(%error, entry.upload.station, "cannot spool a refused upload");
                 format!("{cause}; cannot spool the reading: {error}")
             }
-        }))
+        };
+        Err(match retry_after_s {
+            Some(seconds) => Refusal::RateLimited(seconds, cause),
+            None => Refusal::Unavailable(cause),
+        })
     }
 
     async fn authenticate_station(

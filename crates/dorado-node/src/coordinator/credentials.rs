@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dorado_core::Incarnation;
-use dorado_net::{AccessCredential, AccessError, AuthorityProof, KeyId, Scope};
+use dorado_net::{AccessCredential, AccessError, AuthorityProof, CredentialLimits, KeyId, Scope};
 
 use super::Coordinator;
 use crate::rpc::messages::AuthorityClaim;
@@ -13,6 +13,7 @@ use crate::rpc::messages::AuthorityClaim;
 pub struct Authority {
     pub id: KeyId,
     pub scope: Scope,
+    pub limits: CredentialLimits,
     proof: AuthorityProof,
 }
 
@@ -29,7 +30,7 @@ impl Authority {
 }
 
 impl Coordinator {
-    /// Returns the authority of a credential of this network that is not revoked.
+    /// Returns the authority of a credential of this network that is not revoked or expired.
     ///
     /// The cache is indexed by a hash, so the time of a lookup reveals nothing about other tokens.
     pub fn verify_token(&self, token: &str) -> Result<Arc<Authority>, AccessError> {
@@ -40,12 +41,17 @@ impl Coordinator {
             None => {
                 let proof = AccessCredential::from_token(token)?.create_proof(self.ring.get_id());
                 let scope = proof.verify(&self.config.root_public_key, self.ring.get_id())?.clone();
-                let authority = Arc::new(Authority { id: proof.get_id(), scope, proof });
+                let authority = Arc::new(Authority {
+                    id: proof.get_id(),
+                    scope,
+                    limits: proof.get_limits(),
+                    proof,
+                });
                 self.authorities.lock().insert(token_hash, authority.clone());
                 authority
             }
         };
-        self.ring.check_not_revoked(authority.id)?;
+        self.ring.check_credential(authority.id, authority.limits)?;
         Ok(authority)
     }
 

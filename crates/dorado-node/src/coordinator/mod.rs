@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use self::{
     admission::AdmissionGate,
     read::{ForwardingCalls, MAX_UNMEASURED_PAGE_COUNT, PageBudget, ReadCache},
-    write::{FirstRounds, WriteQueue, WriteWindow},
+    write::{FirstRounds, QuotaLeases, WriteQueue, WriteWindow},
 };
 use crate::{
     Location, NodeConfig, RequestError, holder::Holder, quorum::locate_key, recent_map::RecentMap,
@@ -52,6 +52,7 @@ pub struct Coordinator {
     write_queue: Mutex<WriteQueue>,
     write_window: WriteWindow,
     first_rounds: FirstRounds,
+    quota_leases: QuotaLeases,
     page_budget: PageBudget,
     unmeasured_pages: tokio::sync::Semaphore,
     survey_permits: tokio::sync::Semaphore,
@@ -74,6 +75,7 @@ impl Coordinator {
             write_queue: Mutex::default(),
             write_window: WriteWindow::default(),
             first_rounds: FirstRounds::default(),
+            quota_leases: QuotaLeases::default(),
             page_budget: PageBudget::default(),
             unmeasured_pages: tokio::sync::Semaphore::new(MAX_UNMEASURED_PAGE_COUNT),
             survey_permits: tokio::sync::Semaphore::new(MAX_SURVEY_COUNT),

@@ -4,7 +4,7 @@
 //! that is checked. Commits, Sync, repair and handoff only spread what a store round has admitted.
 
 use dorado_core::PeerId;
-use dorado_net::{AccessError, Scope};
+use dorado_net::{AccessError, CredentialLimits, Scope};
 
 use super::Holder;
 use crate::rpc::messages::{AuthorityClaim, StoreFragments};
@@ -21,15 +21,17 @@ impl Holder {
             AuthorityClaim::Id(id) => *id,
             AuthorityClaim::Proof(proof) => proof.get_id(),
         };
-        self.ring.check_not_revoked(id)?;
-        let check_rows =
-            |scope: &Scope| rows.0.iter().try_for_each(|(key, _)| scope.check_write(key));
-        if let Some(scope) = self.scopes.lock().get(&(id, sender)) {
-            return check_rows(scope).map(|()| Some(scope.clone()));
+        let check_rows = |scope: &Scope, limits: CredentialLimits| {
+            self.ring.check_credential(id, limits)?;
+            self.ring.check_not_suspended(scope)?;
+            rows.0.iter().try_for_each(|(key, _)| scope.check_write(key))
+        };
+        if let Some((scope, limits)) = self.scopes.lock().get(&(id, sender)) {
+            return check_rows(scope, *limits).map(|()| Some(scope.clone()));
         }
         let AuthorityClaim::Proof(proof) = claim else { return Ok(None) };
         let scope = proof.verify(&self.config.root_public_key, sender)?;
-        self.scopes.lock().insert((id, sender), scope.clone());
-        check_rows(scope).map(|()| Some(scope.clone()))
+        self.scopes.lock().insert((id, sender), (scope.clone(), proof.get_limits()));
+        check_rows(scope, proof.get_limits()).map(|()| Some(scope.clone()))
     }
 }

@@ -12,6 +12,7 @@ mod fragments;
 mod load;
 mod page_ends;
 mod page_visitor;
+mod quota;
 mod reads;
 mod redirect;
 mod referral;
@@ -22,6 +23,7 @@ mod traffic;
 mod votes;
 mod writes;
 
+pub use quota::QuotaLedger;
 pub use redirect::RequestedKeys;
 pub use regions::{
     HeldRegion, MoveError, RegionStore, SalvagePlan, confirm_move, salvage_or_plan, salvage_store,
@@ -33,7 +35,7 @@ use std::sync::{
 };
 
 use dorado_core::{PeerId, register::PromiseTable, timing::Timing};
-use dorado_net::{KeyId, Scope};
+use dorado_net::{CredentialLimits, KeyId, Scope};
 use dorado_runtime::Runtime;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -58,7 +60,8 @@ pub struct Holder {
     runtime: Arc<dyn Runtime>,
     ring: Arc<Ring>,
     /// The scope that a coordinator has proved with a credential.
-    scopes: Mutex<RecentMap<(KeyId, PeerId), Scope>>,
+    scopes: Mutex<RecentMap<(KeyId, PeerId), (Scope, CredentialLimits)>>,
+    quotas: Mutex<QuotaLedger>,
     /// It is locked inside a transaction, so that a promise is atomic with the entry that it reports.
     promises: Mutex<PromiseTable>,
     referrals: Mutex<Referrals>,
@@ -88,6 +91,7 @@ impl Holder {
             runtime: ring.runtime.clone(),
             ring,
             scopes: Mutex::new(RecentMap::new(SCOPE_CAPACITY)),
+            quotas: Mutex::default(),
             promises: Mutex::default(),
             referrals: Mutex::default(),
             traffic: Mutex::default(),

@@ -161,6 +161,7 @@ fn dispatch_range_request(
         R::RequestAdmission(body) => {
             serve_now(body, |body| holder.handle_request_admission(sender, range, body))
         }
+        R::ReserveQuota(body) => serve_now(body, |body| holder.handle_reserve_quota(range, body)),
         R::StoreFragments(body) => {
             let is_overrun = holder.admit_fragments(range, &body)?;
             maintenance.postpone_garbage_collection(range, body.rows.0.len());

@@ -9,8 +9,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use dorado_core::packing;
 use dorado_net::{
-    AccessError, BucketDigests, Destination, KeyId, Revocation, RevocationSet, Subject,
-    TrafficClass,
+    AccessError, BucketDigests, CredentialLimits, Destination, KeyId, Revocation, RevocationSet,
+    Scope, Subject, TrafficClass,
 };
 use dorado_storage::{Sequence, StoreError};
 use futures::future::join_all;
@@ -49,9 +49,29 @@ pub(super) fn load_revocations(
 }
 
 impl Ring {
-    pub fn check_not_revoked(&self, credential: KeyId) -> Result<(), AccessError> {
-        match self.config.revocations.contains(Subject::Credential(credential)) {
-            true => Err(AccessError::Revoked(credential)),
+    /// Fails if `credential` is revoked, or has expired by this peer's clock.
+    pub fn check_credential(
+        &self,
+        credential: KeyId,
+        limits: CredentialLimits,
+    ) -> Result<(), AccessError> {
+        if self.config.revocations.contains(Subject::Credential(credential)) {
+            return Err(AccessError::Revoked(credential));
+        }
+        match limits.has_expired(self.runtime.get_unix_time()) {
+            true => Err(AccessError::Expired(credential)),
+            false => Ok(()),
+        }
+    }
+
+    /// Fails if `scope` is that of a suspended station.
+    pub fn check_not_suspended(&self, scope: &Scope) -> Result<(), AccessError> {
+        let Scope::Station(station) = scope else { return Ok(()) };
+        let policy = self.get_policy();
+        match policy
+            .is_some_and(|signed| signed.policy.station_limits.suspended_stations.contains(station))
+        {
+            true => Err(AccessError::Suspended(station.clone())),
             false => Ok(()),
         }
     }

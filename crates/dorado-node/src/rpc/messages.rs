@@ -215,6 +215,7 @@ define_requests!(RangeRequest {
     CompareSpare -> Vec<bool>,
     RequestSpareChange -> (),
     RequestAdmission -> Admission,
+    ReserveQuota -> u64,
 });
 
 /// Peers that have held slots.
@@ -769,6 +770,23 @@ pub struct RequestSpareChange(pub SpareChange);
 pub struct RequestAdmission {
     /// What the writer's first value adds.
     pub required_bytes: u64,
+}
+
+/// The credentials of one station that have one rate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct QuotaAccount {
+    pub station_hash: u64,
+    pub rate: dorado_core::station_limits::WriteRate,
+}
+
+/// Sets the bytes of the reservation `id`, and asks by how many the account is then overdrawn.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReserveQuota {
+    pub account: QuotaAccount,
+    pub id: u64,
+    pub byte_count: u64,
+    /// True if `byte_count` is final.
+    pub is_settled: bool,
 }
 
 /// Hands fragments of its slot to a holder.

@@ -37,7 +37,7 @@ impl Round {
             serial: self.shared.policy_count.fetch_add(1, Relaxed) as u64,
             default_period_s: generate_period(),
             station_periods_s: [(station, generate_period())].into(),
-            disables_spares: false,
+            ..Default::default()
         }
     }
 

@@ -21,7 +21,7 @@ fn create_policy(serial: u64, default_period_s: Option<u64>) -> RetentionPolicy 
         serial,
         default_period_s,
         station_periods_s: [("b".into(), None)].into(),
-        disables_spares: false,
+        ..Default::default()
     }
 }
 

@@ -3,14 +3,18 @@
 //! Each subject has a file of its own, so concurrent commands need no lock. No peer reads the
 //! ledger: losing it loses the names, not the ability to revoke.
 
-use std::{fs, io, path::PathBuf, time::SystemTime};
+use std::{
+    fs, io,
+    path::PathBuf,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Context, ensure};
 use dorado_net::{AccessCredential, Scope, Subject};
 use serde::{Deserialize, Serialize};
 
 use super::{API_TOKEN_NAME, INVITATION_NAME, NetworkDirectory};
-use crate::files;
+use crate::{files, units::format_write_rate};
 
 const LEDGER_NAME: &str = "ledger";
 const FORMAT_VERSION: u32 = 1;
@@ -35,11 +39,24 @@ pub struct LedgerEntry {
     /// By the operator's clock. Nothing depends on it.
     issued_at: Option<String>,
     pub(super) revoked: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    rate: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    expires_at: Option<String>,
 }
 
 impl LedgerEntry {
-    fn new(subject: Subject, scope: Option<&Scope>, name: Option<String>) -> LedgerEntry {
-        let role = scope.map(|scope| match scope {
+    fn new(
+        subject: Subject,
+        credential: Option<&AccessCredential>,
+        name: Option<String>,
+    ) -> LedgerEntry {
+        let limits = credential.map(AccessCredential::get_limits).unwrap_or_default();
+        let format_time = |time_s| {
+            humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(time_s))
+                .to_string()
+        };
+        let role = credential.map(|credential| match credential.get_scope() {
             Scope::Operator => "operator".to_owned(),
             Scope::Station(station) => format!("station {station}"),
             Scope::Reader => "reader".to_owned(),
@@ -53,6 +70,8 @@ impl LedgerEntry {
             name,
             issued_at: None,
             revoked: false,
+            rate: limits.rate.map(format_write_rate),
+            expires_at: limits.expiry_time_s.map(format_time),
         }
     }
 
@@ -81,12 +100,12 @@ impl NetworkDirectory {
     pub(super) fn record_issue(
         &self,
         subject: Subject,
-        scope: Option<&Scope>,
+        credential: Option<&AccessCredential>,
         name: Option<String>,
     ) -> anyhow::Result<()> {
         self.record_own_subjects()?;
         let issued_at = Some(humantime::format_rfc3339_seconds(SystemTime::now()).to_string());
-        let entry = LedgerEntry { issued_at, ..LedgerEntry::new(subject, scope, name) };
+        let entry = LedgerEntry { issued_at, ..LedgerEntry::new(subject, credential, name) };
         self.write_ledger_entry(subject, entry)
     }
 
@@ -119,6 +138,11 @@ impl NetworkDirectory {
     pub fn is_revoked(&self, subject: Subject) -> bool {
         let entry = files::parse_file(&self.get_ledger_path(subject), LedgerEntry::parse_json);
         entry.is_ok_and(|entry| entry.revoked)
+    }
+
+    pub(super) fn has_station_credential(&self, station: &str) -> anyhow::Result<bool> {
+        let role = Some(format!("station {station}"));
+        Ok(self.list_ledger_entries()?.iter().any(|entry| entry.role == role))
     }
 
     pub(super) fn has_ledger_entry(&self, subject: Subject) -> bool {

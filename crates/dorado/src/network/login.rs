@@ -204,8 +204,12 @@ fn add_login(arguments: AddArguments) -> anyhow::Result<()> {
     );
     let credential = match credential_file {
         Some(path) => read_credential(&network, &path, &scope)?,
-        None => (network.issue_credential(scope, Some("dorado login add".to_owned())))
-            .context("cannot create the station's credential: pass it with --credential-file")?,
+        None => (network.issue_credential(
+            scope,
+            Default::default(),
+            Some("dorado login add".to_owned()),
+        ))
+        .context("cannot create the station's credential: pass it with --credential-file")?,
     };
     let id = credential.get_id();
     files::create_private_directory(logins.get_directory())?;

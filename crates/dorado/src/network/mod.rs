@@ -19,6 +19,7 @@ mod retention;
 mod revoke;
 mod secrets;
 mod spares;
+mod station_limits;
 
 use std::process::ExitCode;
 
@@ -45,6 +46,10 @@ pub enum AdmissionCommand {
     Credential(credential::CredentialArguments),
     /// Permanently revoke an invitation, a peer or a credential
     Revoke(revoke::RevokeArguments),
+    /// Refuse a station's writes until `dorado resume`, or list the suspended stations
+    Suspend(station_limits::SuspendArguments),
+    /// Let a suspended station write again
+    Resume(station_limits::ResumeArguments),
     /// Manage the passwords with which stations' consoles upload to a peer
     #[command(subcommand)]
     Login(login::LoginCommand),
@@ -57,6 +62,8 @@ pub async fn run_admission_command(command: AdmissionCommand) -> anyhow::Result<
         AdmissionCommand::Invite(arguments) => invite::run_invite(arguments).await,
         AdmissionCommand::Credential(arguments) => credential::run_credential(arguments),
         AdmissionCommand::Revoke(arguments) => revoke::run_revoke(arguments).await,
+        AdmissionCommand::Suspend(arguments) => station_limits::run_suspend(arguments).await,
+        AdmissionCommand::Resume(arguments) => station_limits::run_resume(arguments).await,
         AdmissionCommand::Login(command) => login::run_login_command(command).await,
     }?;
     Ok(ExitCode::SUCCESS)
@@ -82,6 +89,8 @@ pub enum NetworkCommand {
     Retention(retention::RetentionCommand),
     /// Show whether peers keep spare copies, or turn them on or off for the whole network
     Spares(spares::SparesArguments),
+    /// Show or set how much a station may write, unless its credential has a rate
+    Rate(station_limits::RateArguments),
     /// Print each invitation, credential and revoked peer with its id, as JSON lines
     List(OfflineNetwork),
     /// Let the ranges that have too many restored holders go on with the data of those backups
@@ -174,6 +183,7 @@ async fn run_network_command(command: NetworkCommand) -> anyhow::Result<ExitCode
         NetworkCommand::Health(arguments) => return health::run_health(arguments).await,
         NetworkCommand::Retention(command) => retention::run_retention_command(command).await?,
         NetworkCommand::Spares(arguments) => spares::run_spares_command(arguments).await?,
+        NetworkCommand::Rate(arguments) => station_limits::run_rate_command(arguments).await?,
         NetworkCommand::List(network) => {
             for entry in network.resolve_directory()?.list_ledger_entries()? {
                 print_json_line(&entry)?;

@@ -4,7 +4,11 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use dorado_client::{Client, Station, Timestamp};
-use dorado_core::{packing, retention::RetentionPolicy};
+use dorado_core::{
+    packing,
+    retention::RetentionPolicy,
+    station_limits::{StationLimits, WriteRate},
+};
 use dorado_net::RootKey;
 use dorado_tables::export::escape_for_terminal;
 
@@ -86,14 +90,25 @@ fn print_policy(policy: &RetentionPolicy) {
     println!("Keep all{qualifier} stations: {}", format_period(policy.default_period_s));
 }
 
-async fn fetch_policy(client: &Client) -> anyhow::Result<RetentionPolicy> {
+pub(super) async fn fetch_policy(client: &Client) -> anyhow::Result<RetentionPolicy> {
     let dorado_client::RetentionPolicy {
         serial,
         default_period_s,
         station_periods_s,
         disables_spares,
+        default_station_rate,
+        suspended_stations,
     } = client.get_retention_policy().await?;
-    Ok(RetentionPolicy { serial, default_period_s, station_periods_s, disables_spares })
+    let default_rate = default_station_rate
+        .map(|rate| WriteRate { byte_count: rate.byte_count, period_s: rate.period_s });
+    let station_limits = StationLimits { default_rate, suspended_stations };
+    Ok(RetentionPolicy {
+        serial,
+        default_period_s,
+        station_periods_s,
+        disables_spares,
+        station_limits,
+    })
 }
 
 /// Prints each station that has a reading older than its period, and their number.

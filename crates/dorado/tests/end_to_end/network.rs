@@ -5,6 +5,7 @@ mod operator_mistakes;
 mod raw_peer;
 mod revocation;
 mod roles;
+mod station_limits;
 
 use std::{fmt::Debug, fs};
 

@@ -101,6 +101,11 @@ impl Coordinator {
             {
                 proposals.push((write.key.clone(), entry));
                 proposal_indexes.push(index);
+                if write.proposer.has_proposal()
+                    && let Some(charge) = &mut write.quota_charge
+                {
+                    charge.spend_bytes();
+                }
             }
         }
 

@@ -149,11 +149,12 @@ impl Coordinator {
     /// Runs `writes`, which are in the order of their indexes, and completes `results` with theirs.
     pub(super) async fn run_batch(
         self: &Arc<Self>,
-        writes: Vec<PendingWrite>,
-        results: Vec<Option<WriteResult>>,
+        mut writes: Vec<PendingWrite>,
+        mut results: Vec<Option<WriteResult>>,
         authority: &Authority,
         timeout: Duration,
     ) -> Vec<WriteResult> {
+        self.charge_writes(&mut writes, &mut results, authority).await;
         let operation = Arc::new(Operation::new(&self.ring.rpc, TrafficClass::Foreground, timeout));
         let mut batch = Batch {
             operation: operation.clone(),

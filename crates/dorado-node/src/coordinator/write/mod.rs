@@ -9,11 +9,13 @@ mod first_rounds;
 mod hot_route;
 mod insert;
 mod queue;
+mod quota;
 mod store_round;
 mod window;
 
 pub use first_rounds::FirstRounds;
 pub use queue::WriteQueue;
+pub use quota::QuotaLeases;
 pub use window::WriteWindow;
 
 use std::{sync::Arc, time::Duration};
@@ -56,6 +58,8 @@ pub(super) struct PendingWrite {
     approval: Option<(oneshot::Sender<u64>, oneshot::Receiver<bool>)>,
     /// True if the condition of the write cannot be decided, because its key was declared lost.
     is_key_lost: bool,
+    /// The payment of a station that has a rate.
+    quota_charge: Option<quota::QuotaCharge>,
 }
 
 impl PendingWrite {
@@ -73,6 +77,7 @@ impl PendingWrite {
             has_new_id: false,
             approval: None,
             is_key_lost: false,
+            quota_charge: None,
         }
     }
 
@@ -122,6 +127,7 @@ impl Coordinator {
     fn validate_write(&self, write: &Write, authority: &Authority) -> Result<(), RequestError> {
         write.key.validate()?;
         authority.scope.check_write(&write.key)?;
+        self.ring.check_not_suspended(&authority.scope)?;
         match write.value.as_ref().map_or(0, Bytes::len) {
             length if length > MAX_VALUE_BYTES => Err(RequestError::ValueTooLarge(length)),
             _ => self.require_initialized(),

@@ -1,0 +1,233 @@
+//! Pays for a station's writes before they start, from the [account](crate::holder::QuotaLedger) that
+//! the holders of the key `{station}/` keep.
+//!
+//! A coordinator reserves a little more than it needs, and keeps the rest as a lease, so most writes
+//! cost no further round. Nothing is written on credit, so more coordinators give a station no more bytes.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use dorado_core::{
+    Direction, Key, Rectangle,
+    quorum::{COMMIT_QUORUM, SLOT_COUNT},
+    station_limits::WriteRate,
+};
+use dorado_net::{Scope, TrafficClass};
+use dorado_runtime::Instant;
+use parking_lot::Mutex;
+
+use super::{PendingWrite, WriteResult};
+use crate::{
+    RequestError,
+    coordinator::{Coordinator, credentials::Authority},
+    holder::QuotaLedger,
+    quorum::Round,
+    recent_map::RecentMap,
+    ring::Route,
+    rpc::{
+        Encoded, Operation,
+        messages::{QuotaAccount, ReserveQuota},
+    },
+};
+
+const LEASE_CAPACITY: usize = 4096;
+/// A lease has at most these shares of what this coordinator has reserved before, and of the rate.
+const LEASE_USAGE_DIVISOR: u64 = 4;
+const LEASE_RATE_DIVISOR: u64 = 64;
+/// After a refusal, a coordinator refuses what exceeds its lease for this long without asking again.
+const REFUSAL_PERIOD: Duration = Duration::from_millis(900);
+
+#[derive(Default)]
+struct Lease {
+    balance_bytes: AtomicU64,
+    /// It stays locked during a reservation.
+    history: tokio::sync::Mutex<LeaseHistory>,
+}
+
+#[derive(Default)]
+struct LeaseHistory {
+    granted_bytes: u64,
+    next_request_time: Instant,
+}
+
+impl Lease {
+    fn take_charge(self: &Arc<Self>, byte_count: u64) -> Option<QuotaCharge> {
+        let subtract_bytes = |balance: u64| balance.checked_sub(byte_count);
+        self.balance_bytes.fetch_update(Relaxed, Relaxed, subtract_bytes).ok()?;
+        Some(QuotaCharge { lease: self.clone(), byte_count })
+    }
+}
+
+/// The payment for one write. Dropping it returns the bytes, so that an outage uses no quota.
+pub(super) struct QuotaCharge {
+    lease: Arc<Lease>,
+    byte_count: u64,
+}
+
+impl QuotaCharge {
+    /// Makes the payment final, because the write may take effect.
+    pub(super) fn spend_bytes(&mut self) {
+        self.byte_count = 0;
+    }
+}
+
+impl Drop for QuotaCharge {
+    fn drop(&mut self) {
+        self.lease.balance_bytes.fetch_add(self.byte_count, Relaxed);
+    }
+}
+
+pub struct QuotaLeases {
+    leases: Mutex<RecentMap<QuotaAccount, Arc<Lease>>>,
+    /// This coordinator's own reservations. They decide while the account's holders do not answer.
+    own_ledger: Mutex<QuotaLedger>,
+}
+
+impl Default for QuotaLeases {
+    fn default() -> QuotaLeases {
+        QuotaLeases { leases: RecentMap::new(LEASE_CAPACITY).into(), own_ledger: Mutex::default() }
+    }
+}
+
+impl QuotaLeases {
+    fn get_lease(&self, account: QuotaAccount) -> Arc<Lease> {
+        let mut leases = self.leases.lock();
+        let lease = leases.get(&account).cloned().unwrap_or_default();
+        leases.insert(account, lease.clone());
+        lease
+    }
+}
+
+/// A request for bytes. Dropping it settles it at `granted_bytes`, also if its write is cancelled.
+struct Reservation<'a> {
+    coordinator: &'a Coordinator,
+    request: ReserveQuota,
+    granted_bytes: u64,
+    route: Option<Route>,
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        let Coordinator { ring, runtime, quota_leases, .. } = self.coordinator;
+        let settlement =
+            ReserveQuota { byte_count: self.granted_bytes, is_settled: true, ..self.request };
+        quota_leases.own_ledger.lock().apply_reservation(settlement, runtime.now());
+        let is_changed = self.granted_bytes < self.request.byte_count;
+        let Some(Route { descriptor, .. }) = self.route.take().filter(|_| is_changed) else {
+            return;
+        };
+        let (ring, request) = (ring.clone(), Encoded::for_range(&descriptor, settlement));
+        // A task, so that a reservation that is dropped with its process sends nothing.
+        runtime.spawn(async move {
+            for index in 0..SLOT_COUNT {
+                let class = TrafficClass::Foreground;
+                drop(ring.call_holder(&descriptor, index, &request, class, None));
+            }
+        });
+    }
+}
+
+impl Reservation<'_> {
+    /// Returns the overdraft that the holders of `home_key` report.
+    async fn request_overdraft(&mut self, home_key: &Key, operation: &Operation) -> u64 {
+        let (ring, keys) = (&self.coordinator.ring, Rectangle::from_key(home_key));
+        loop {
+            let route = ring.find_route(&keys, Direction::Forward, operation).await;
+            let route = self.route.insert(route);
+            let mut round = Round::new(ring, operation, route, "reserved quota", COMMIT_QUORUM);
+            round.broadcast(self.request);
+            if let Ok(mut overdrafts) = round.collect_quorum().await {
+                // New holders report too little, and one that has missed a settlement too much.
+                // Two quorums share two holders even without their highest answers.
+                overdrafts.sort_unstable();
+                return overdrafts[COMMIT_QUORUM - 2];
+            }
+        }
+    }
+}
+
+fn measure_cost(write: &PendingWrite) -> u64 {
+    (write.key.len() + write.value.as_ref().map_or(0, |value| value.len())) as u64
+}
+
+impl Coordinator {
+    /// Returns the station of `authority` and its rate, if it has one.
+    fn find_station_rate<'a>(&self, authority: &'a Authority) -> Option<(&'a str, WriteRate)> {
+        let Scope::Station(station) = &authority.scope else { return None };
+        let get_default = || self.ring.get_policy()?.policy.station_limits.default_rate;
+        Some((station, authority.limits.rate.or_else(get_default)?))
+    }
+
+    /// Pays for as many of `writes` as the rate of `authority` allows, in order. Removes the others, and
+    /// sets their `results`.
+    pub(super) async fn charge_writes(
+        &self,
+        writes: &mut Vec<PendingWrite>,
+        results: &mut [Option<WriteResult>],
+        authority: &Authority,
+    ) {
+        let Some((station, rate)) = self.find_station_rate(authority) else { return };
+        for write in writes.extract_if(.., |write| measure_cost(write) > rate.byte_count.get()) {
+            results[write.index] = Some(Err(RequestError::Forbidden(format!(
+                "key and value have {} bytes, and station {station:?} may write {rate}",
+                measure_cost(&write)
+            ))));
+        }
+        let station_hash = blake3::hash(station.as_bytes()).as_bytes().as_chunks().0[0];
+        let account = QuotaAccount { station_hash: u64::from_le_bytes(station_hash), rate };
+        let lease = self.quota_leases.get_lease(account);
+        let mut history = lease.history.lock().await;
+        let cost_bytes: u64 = writes.iter().map(measure_cost).sum();
+        let missing_bytes = cost_bytes.saturating_sub(lease.balance_bytes.load(Relaxed));
+        if missing_bytes > 0 && self.runtime.now() >= history.next_request_time {
+            let extra_bytes = (history.granted_bytes / LEASE_USAGE_DIVISOR)
+                .min(rate.byte_count.get() / LEASE_RATE_DIVISOR);
+            let byte_count = (missing_bytes + extra_bytes).min(rate.byte_count.get());
+            let id = self.runtime.generate_u64();
+            let request = ReserveQuota { account, id, byte_count, is_settled: false };
+            // A grant that pays for no write would only be withheld from other coordinators.
+            let min_bytes =
+                measure_cost(&writes[0]).saturating_sub(lease.balance_bytes.load(Relaxed));
+            let granted_bytes = Box::pin(self.reserve_quota(station, request, min_bytes)).await;
+            lease.balance_bytes.fetch_add(granted_bytes, Relaxed);
+            history.granted_bytes = history.granted_bytes.saturating_add(granted_bytes);
+            if granted_bytes < missing_bytes {
+                history.next_request_time = self.runtime.now() + REFUSAL_PERIOD;
+            }
+        }
+        let charge_write = |write: &mut PendingWrite| {
+            write.quota_charge = Some(lease.take_charge(measure_cost(write))?);
+            Some(())
+        };
+        let paid_count = writes.iter_mut().map_while(charge_write).count();
+        let unpaid_bytes = writes[paid_count..].iter().map(measure_cost).sum();
+        for write in writes.drain(paid_count..) {
+            let (station, retry_after_s) = (station.to_owned(), rate.compute_wait_s(unpaid_bytes));
+            results[write.index] =
+                Some(Err(RequestError::RateLimited { station, rate, retry_after_s }));
+        }
+    }
+
+    /// Returns the bytes of `request` that the account has, or 0 if those are fewer than `min_bytes`.
+    async fn reserve_quota(&self, station: &str, request: ReserveQuota, min_bytes: u64) -> u64 {
+        let mut reservation =
+            Reservation { coordinator: self, request, granted_bytes: 0, route: None };
+        // It is not the client's timeout, because a short one would skip the holders.
+        let timeout = self.timing.failure_timeout;
+        let operation = Operation::new(&self.ring.rpc, TrafficClass::Foreground, timeout);
+        let home_key = Key::from(format!("{station}/"));
+        let round = reservation.request_overdraft(&home_key, &operation);
+        let reported_bytes = self.runtime.run_with_timeout(timeout, round).await;
+        let own_overdraft_bytes =
+            self.quota_leases.own_ledger.lock().apply_reservation(request, self.runtime.now());
+        let overdraft_bytes = own_overdraft_bytes.max(reported_bytes.unwrap_or(0));
+        let available_bytes = request.byte_count.saturating_sub(overdraft_bytes);
+        reservation.granted_bytes = if available_bytes < min_bytes { 0 } else { available_bytes };
+        reservation.granted_bytes
+    }
+}
