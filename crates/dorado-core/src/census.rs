@@ -150,6 +150,13 @@ impl IdInterval {
     /// Every id.
     pub const ALL: IdInterval = IdInterval { first: 0, last: u128::MAX };
 
+    /// Returns one of `page_count` equal intervals, which begins at `start`, and the id after it.
+    pub fn create_page(start: PeerId, page_count: usize) -> (IdInterval, Option<PeerId>) {
+        let first = convert_id(start);
+        let last = first.saturating_add(u128::MAX / page_count.max(1) as u128);
+        (IdInterval { first, last }, last.checked_add(1).map(|id| PeerId(id.to_be_bytes())))
+    }
+
     /// Returns true if `id` is one of these.
     pub fn contains_id(self, id: PeerId) -> bool {
         (self.first..=self.last).contains(&convert_id(id))

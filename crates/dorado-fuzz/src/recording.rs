@@ -232,6 +232,7 @@ fn record_cluster() -> Recording {
         simulation.run_future(peer.node.read_census()).expect("the network is initialized");
     }
 
+    simulation.run_future(node.list_peers(Default::default(), 100));
     peers.pop();
     peers.extend((14..20).map(start_peer));
     simulation.advance_time(Duration::from_secs(20));

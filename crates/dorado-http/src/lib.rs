@@ -136,6 +136,7 @@ impl Api {
             .add_route("get_metrics", "metrics", move |node, _| {
                 std::future::ready(handle_metrics(&node, &request_metrics, &metrics_uploads))
             })
+            .add_route("list_peers", "admin", routes::peers::handle_list_peers)
             .add_route("get_network_health", "status", routes::network::handle_network_health)
             .add_route("get_network_metrics", "metrics", routes::network::handle_network_metrics)
             .add_route("get_description", "openapi", openapi::handle_description)

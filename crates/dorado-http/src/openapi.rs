@@ -62,6 +62,7 @@ use crate::{
         admission::handle_revocation_check,
         crate::routes::network::handle_network_health,
         crate::routes::network::handle_network_metrics,
+        crate::routes::peers::handle_list_peers,
         crate::routes::retention::handle_get_policy,
         crate::routes::retention::handle_signed_policy,
         leave::handle_start,

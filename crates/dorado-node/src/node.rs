@@ -287,6 +287,15 @@ impl Node {
         Ok(peer.read_census().await)
     }
 
+    /// Returns about `peer_count` peers from the id `start` on, and the start of the next page.
+    pub async fn list_peers(
+        &self,
+        start: PeerId,
+        peer_count: usize,
+    ) -> (crate::messages::Roster, Option<PeerId>) {
+        self.supervisor.get_peer().list_peers(start, peer_count.max(1)).await
+    }
+
     /// Calls a few other peers, and returns the results with the state of the store.
     pub async fn diagnose(&self, timeout: Duration) -> crate::Diagnosis {
         self.supervisor.get_peer().diagnose(timeout).await

@@ -12,6 +12,7 @@ pub mod network;
 pub mod overview;
 pub mod readings;
 pub mod registry;
+pub mod peers;
 pub mod retention;
 pub mod scan;
 pub mod stations;

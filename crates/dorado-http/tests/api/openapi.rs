@@ -120,6 +120,7 @@ async fn responses_of_every_operation_match_the_description() {
         ("GET /v1/stations", "", 200),
         ("DELETE /v1/registry?station=a", "", 200),
         ("GET /v1/network", "", 200),
+        ("GET /v1/admin/peers", "", 200),
         ("GET /metrics/network", "", 200),
         ("GET /v1/scan", "", 200),
         ("GET /v1/scan?keys_only=true&limit=1", "", 200),

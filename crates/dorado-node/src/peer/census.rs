@@ -14,7 +14,7 @@ use futures::future::{join, join_all};
 use parking_lot::Mutex;
 
 use super::Peer;
-use crate::rpc::messages::{CollectCensus, ReadCensus};
+use crate::rpc::messages::{CollectCensus, Message, PeerRequest, ReadCensus};
 
 /// The peers that are asked in turn for the network's totals, before this one collects them.
 const MAX_SOURCE_COUNT: usize = 3;
@@ -101,33 +101,42 @@ impl Peer {
         census
     }
 
-    /// Asks other peers in turn for the totals of `ids`.
     async fn request_census(&self, ids: IdInterval, timeout: Duration) -> Census {
+        let dead_peer_count = {
+            let table = self.ring.get_table();
+            table.count_dead_peers(ids) + table.list_collectors(ids).len() as u64
+        };
+        match self.ask_collectors(ids, timeout, |timeout| CollectCensus { ids, timeout }).await {
+            Ok(census) => census,
+            Err(true) => Census { dead_peer_count, ..Census::default() },
+            Err(false) => Census::create_partial(),
+        }
+    }
+
+    /// Asks other peers in turn to collect from `ids`. Without an answer, it returns whether `ids` is
+    /// known to have no live peer.
+    pub(super) async fn ask_collectors<M: Message + Into<PeerRequest>>(
+        &self,
+        ids: IdInterval,
+        timeout: Duration,
+        create_request: impl Fn(Duration) -> M,
+    ) -> Result<M::Response, bool> {
         let runtime = &self.rpc.runtime;
         let deadline = runtime.now() + timeout;
         let mut collectors = self.ring.get_table().list_collectors(ids);
         collectors.sort_by_cached_key(|collector| self.ring.is_suspected(collector.id));
-        let dead_peer_count = self.ring.get_table().count_dead_peers(ids) + collectors.len() as u64;
-        let ask_collectors = async {
+        let ask_in_turn = async {
             for collector in collectors {
                 let reply_time = runtime.now() + self.rpc.timing.census_reply_margin;
-                let timeout = deadline.checked_sub(reply_time)?;
-                if let Ok(census) =
-                    self.ring.send_control(collector, CollectCensus { ids, timeout }).await
+                let timeout = deadline.checked_sub(reply_time).ok_or(false)?;
+                if let Ok(reply) = self.ring.send_control(collector, create_request(timeout)).await
                 {
-                    return Some(census);
+                    return Ok(reply);
                 }
             }
-            self.ring
-                .get_table()
-                .covers_ids(ids)
-                .then(|| Census { dead_peer_count, ..Census::default() })
+            Err(self.ring.get_table().covers_ids(ids))
         };
-        runtime
-            .run_with_timeout(timeout, ask_collectors)
-            .await
-            .flatten()
-            .unwrap_or_else(Census::create_partial)
+        runtime.run_with_timeout(timeout, ask_in_turn).await.unwrap_or(Err(false))
     }
 
     fn count_own_totals(&self) -> Census {

@@ -39,7 +39,12 @@ pub async fn dispatch_request(peer: &Peer, sender: PeerId, request: Bytes) -> By
     let decoded = Request::decode(&request);
     let name = decoded.as_ref().ok().filter(|_| sender != peer.rpc.peer_id).map(Request::get_name);
     let outcome = match decoded {
-        Ok(Request::Peer(request)) => dispatch_peer_request(peer, request).await,
+        Ok(Request::Peer(request)) => {
+            if let PeerRequest::Gossip(_) = request {
+                peer.ring.record_gossip_answer(sender);
+            }
+            dispatch_peer_request(peer, request).await
+        }
         // Revoked peers accept each other, and would otherwise go on with a range among themselves.
         Ok(Request::Range(..)) if peer.rpc.get_revocation_refusal().is_some() => {
             Err(Refusal::NotSynced)
@@ -72,6 +77,10 @@ async fn dispatch_peer_request(peer: &Peer, request: PeerRequest) -> Outcome<Byt
         R::ReadCensus(body) => {
             let reply = Box::pin(peer.read_census()).await;
             serve_now(body, |_| Ok(reply))
+        }
+        R::CollectRoster(body) => {
+            let roster = Box::pin(peer.collect_roster(body)).await;
+            serve_now(body, |_| Ok(roster))
         }
         R::CollectCensus(body) => {
             let census = Box::pin(peer.collect_census(body.ids, body.timeout)).await;

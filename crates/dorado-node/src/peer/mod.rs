@@ -4,6 +4,7 @@ mod census;
 mod diagnosis;
 mod dispatch;
 mod overview;
+mod roster;
 
 pub use diagnosis::{Diagnosis, PeerProbe};
 pub use overview::{MAX_PROBE_COUNT, Overview, RingPeer};

@@ -260,6 +260,7 @@ impl Gossiper {
             return;
         };
         self.ring.record_shown_position(reply.log_position);
+        destination.peer.into_iter().for_each(|id| self.ring.record_gossip_answer(id));
         self.ring.compare_revocations(destination, reply.revocation_digest);
         self.ring.compare_policy(destination, reply.policy_rank);
         if reply.is_initialized {

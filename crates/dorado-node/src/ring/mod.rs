@@ -15,6 +15,7 @@ mod gaps;
 mod gossip;
 mod held_intervals;
 mod hot_lookup;
+mod last_answers;
 mod lookup;
 mod mean_load;
 mod membership;
@@ -176,6 +177,7 @@ pub struct Ring {
     saved_revocation_digests: Mutex<(u64, BucketDigests)>,
     revocation_exchange_permit: Arc<Semaphore>,
     policy: KnownPolicy,
+    last_answers: Mutex<crate::recent_map::RecentMap<PeerId, last_answers::LastAnswer>>,
     /// When a holder last had no space for a write of this peer.
     space_refusal_time: Mutex<Option<dorado_runtime::Instant>>,
 }
@@ -214,6 +216,8 @@ impl Ring {
             lookup_count: AtomicU64::new(0),
             saved_revocation_digests: Mutex::new(stored.revocation_digests),
             revocation_exchange_permit: Arc::new(Semaphore::new(1)),
+            last_answers: crate::recent_map::RecentMap::new(last_answers::LAST_ANSWER_CAPACITY)
+                .into(),
             policy: KnownPolicy::new(stored.policy),
             config,
         }

@@ -189,6 +189,7 @@ define_requests!(PeerRequest {
     RegisterArchive -> (),
     OfferGeneration -> bool,
     CheckOffer -> bool,
+    CollectRoster -> Roster,
 });
 
 define_requests!(RangeRequest {
@@ -770,6 +771,41 @@ pub struct RequestSpareChange(pub SpareChange);
 pub struct RequestAdmission {
     /// What the writer's first value adds.
     pub required_bytes: u64,
+}
+
+/// Asks for the peers with `ids`, which are a part of `page`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CollectRoster {
+    pub page: IdInterval,
+    pub ids: IdInterval,
+    pub timeout: Duration,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Roster {
+    /// True if some ids could not be examined in time.
+    pub is_partial: bool,
+    pub peers: std::collections::BTreeMap<PeerId, RosterEntry>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RosterEntry {
+    pub address: std::net::SocketAddr,
+    pub invitation: Option<KeyId>,
+    /// A Unix time.
+    pub last_contact_s: Option<u64>,
+    /// `None` for an absent peer.
+    pub details: Option<PeerDetails>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PeerDetails {
+    pub release: String,
+    pub has_store_failed: bool,
+    pub is_leaving: bool,
+    pub used_bytes: u64,
+    pub free_bytes: u64,
+    pub upload_bytes_per_second: Option<u64>,
 }
 
 /// The credentials of one station that have one rate.

@@ -31,6 +31,7 @@ use dorado_core::MAX_VALUE_BYTES;
 use self::precondition::PreconditionFlags;
 pub use self::{
     bounds::parse_station,
+    scan::INCOMPLETE_EXIT_CODE,
     target::{SinglePeerTarget, Target, connect_to_peer},
 };
 use crate::terminal::{print_json, write_output};

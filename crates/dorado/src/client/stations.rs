@@ -1,8 +1,8 @@
 //! `dorado stations`.
 
-use std::process::ExitCode;
+use std::{process::ExitCode, time::Duration};
 
-use dorado_client::{Station, StationDetails};
+use dorado_client::{Station, StationDetails, Timestamp};
 use dorado_tables::export::escape_for_terminal;
 
 use super::{
@@ -11,7 +11,7 @@ use super::{
     selection::is_connection_error,
     station::RegionFlags,
 };
-use crate::terminal::write_output;
+use crate::{terminal::write_output, units::parse_long_duration};
 
 /// The arguments of `stations`.
 #[derive(Debug, clap::Args)]
@@ -19,6 +19,9 @@ pub struct StationsArguments {
     /// Print a JSON object on each line instead of a table
     #[arg(long)]
     json: bool,
+    /// List only the stations whose last reading is older than this, such as 1h
+    #[arg(long, value_name = "DURATION", value_parser = parse_long_duration)]
+    silent: Option<Duration>,
     #[command(flatten)]
     region: RegionFlags,
     #[command(flatten)]
@@ -35,6 +38,12 @@ pub async fn run_stations(arguments: StationsArguments) -> anyhow::Result<ExitCo
     let mut text =
         if arguments.json { String::new() } else { format_row("first", "last", "station") };
     let (mut next_key, mut exit_code) = (Some(String::new()), ExitCode::SUCCESS);
+    let cutoff_time = arguments.silent.map(|duration| Timestamp::now() - duration);
+    // A station without a time has no reading, or is in the page's missing intervals.
+    let is_selected = |station: &&Station| {
+        let last_time = station.last_time.as_ref().and_then(|time| time.parse::<Timestamp>().ok());
+        cutoff_time.is_none_or(|cutoff_time| last_time.is_some_and(|time| time < cutoff_time))
+    };
     while let Some(start) = next_key {
         let page = match client.list_stations_in(&region, &start).await {
             Err(error) if is_connection_error(&error) => {
@@ -43,7 +52,9 @@ pub async fn run_stations(arguments: StationsArguments) -> anyhow::Result<ExitCo
             }
             result => result?,
         };
-        for row @ Station { station, first_time, last_time, details } in &page.stations {
+        for row @ Station { station, first_time, last_time, details } in
+            page.stations.iter().filter(is_selected)
+        {
             let [first, last] = [first_time, last_time].map(|time| time.as_deref().unwrap_or("-"));
             text += &match arguments.json {
                 true => serde_json::to_string(row)? + "\n",

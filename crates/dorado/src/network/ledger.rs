@@ -4,6 +4,7 @@
 //! ledger: losing it loses the names, not the ability to revoke.
 
 use std::{
+    collections::BTreeSet,
     fs, io,
     path::PathBuf,
     time::{Duration, SystemTime},
@@ -35,7 +36,7 @@ pub struct LedgerEntry {
     pub(super) id: String,
     /// What a credential may write.
     role: Option<String>,
-    name: Option<String>,
+    pub(super) name: Option<String>,
     /// By the operator's clock. Nothing depends on it.
     issued_at: Option<String>,
     pub(super) revoked: bool,
@@ -140,9 +141,10 @@ impl NetworkDirectory {
         entry.is_ok_and(|entry| entry.revoked)
     }
 
-    pub(super) fn has_station_credential(&self, station: &str) -> anyhow::Result<bool> {
-        let role = Some(format!("station {station}"));
-        Ok(self.list_ledger_entries()?.iter().any(|entry| entry.role == role))
+    /// Returns the stations that have a credential which is not revoked.
+    pub(super) fn list_credential_stations(&self) -> anyhow::Result<BTreeSet<String>> {
+        let entries = self.list_ledger_entries()?.into_iter().filter(|entry| !entry.revoked);
+        Ok(entries.filter_map(|entry| Some(entry.role?.strip_prefix("station ")?.into())).collect())
     }
 
     pub(super) fn has_ledger_entry(&self, subject: Subject) -> bool {

@@ -46,8 +46,8 @@ pub struct AddArguments {
     /// The name of the station, which is the console's ID
     #[arg(value_parser = parse_station)]
     station: String,
-    /// File with the station's credential, or - for standard input [default: a new credential,
-    /// which requires the root key]
+    /// File with the station's credential, or - for standard input [default: that of the
+    /// peer's enrolment code, or a new one, which requires the root key]
     #[arg(long, value_name = "FILE")]
     credential_file: Option<PathBuf>,
     /// File with the password to use instead of a random one, or - for standard input
@@ -144,9 +144,16 @@ fn remove_login(network: &NetworkDirectory, path: &std::path::Path) -> anyhow::R
 }
 
 impl NetworkDirectory {
-    /// Returns the tokens of the logins of `station`. For `None`, that is the only station with a login.
+    /// Returns the tokens of the logins and the enrolment of `station`. For `None`, that is the only station.
     pub fn list_station_tokens(&self, station: Option<&str>) -> anyhow::Result<Vec<String>> {
-        let logins = list_logins(self)?;
+        let mut logins = Vec::from_iter(
+            list_logins(self)?.into_iter().map(|(station, _, credential)| (station, credential)),
+        );
+        if let Some(credential) = self.read_enrolled_credential()?
+            && let Scope::Station(station) = credential.get_scope().clone()
+        {
+            logins.push((station, credential));
+        }
         let mut stations = Vec::from_iter(logins.iter().map(|(station, ..)| station.as_str()));
         stations.dedup();
         let station = station.or_else(|| (stations.len() == 1).then(|| stations[0]));
@@ -202,9 +209,13 @@ fn add_login(arguments: AddArguments) -> anyhow::Result<()> {
         old_credential.is_none_or(|credential| *credential.get_scope() == scope),
         "another station has this passkey: remove its login first"
     );
-    let credential = match credential_file {
-        Some(path) => read_credential(&network, &path, &scope)?,
-        None => (network.issue_credential(
+    let credential = match (credential_file, network.read_enrolled_credential()?) {
+        (Some(path), _) => {
+            let credential = AccessCredential::from_token(&read_secret(&path, "credential")?)?;
+            verify_credential(&network, credential, &scope)?
+        }
+        (None, Some(credential)) => verify_credential(&network, credential, &scope)?,
+        (None, None) => (network.issue_credential(
             scope,
             Default::default(),
             Some("dorado login add".to_owned()),
@@ -231,12 +242,11 @@ fn add_login(arguments: AddArguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn read_credential(
+fn verify_credential(
     network: &NetworkDirectory,
-    path: &std::path::Path,
+    credential: AccessCredential,
     expected_scope: &Scope,
 ) -> anyhow::Result<AccessCredential> {
-    let credential = AccessCredential::from_token(&read_secret(path, "credential")?)?;
     let (root, any_peer) = (network.read_invitation()?.get_root_public_key(), PeerId::default());
     let scope = credential.create_proof(any_peer).verify(&root, any_peer)?.clone();
     ensure!(scope == *expected_scope, "the credential is for {scope:?}, not {expected_scope:?}");

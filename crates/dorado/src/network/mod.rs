@@ -6,6 +6,7 @@ mod closure;
 mod credential;
 mod cutoff_record;
 mod directory;
+mod enrolment;
 mod flags;
 mod generations;
 mod health;
@@ -14,6 +15,7 @@ mod invite;
 mod ledger;
 mod login;
 mod loss;
+mod peers;
 mod policy_record;
 mod retention;
 mod revoke;
@@ -26,7 +28,10 @@ use std::process::ExitCode;
 use anyhow::ensure;
 use clap::Subcommand;
 
-pub use self::{directory::NetworkDirectory, flags::NetworkArgument, secrets::read_secret};
+pub use self::{
+    directory::NetworkDirectory, enrolment::split_enrolment_code, flags::NetworkArgument,
+    secrets::read_secret,
+};
 use self::{
     directory::{API_TOKEN_NAME, FIRST_DESCRIPTOR_NAME, INVITATION_NAME, ROOT_KEY_NAME},
     flags::{OfflineNetwork, OnlineNetwork},
@@ -42,6 +47,9 @@ pub enum AdmissionCommand {
     Network(NetworkCommand),
     /// Create the code with which a volunteer's peer joins
     Invite(invite::InviteArguments),
+    /// Create one code for each volunteer in a file, for both their peer and their station
+    #[command(alias = "enroll")]
+    Enrol(enrolment::EnrolArguments),
     /// Create the token of a station, a reader or an operator
     Credential(credential::CredentialArguments),
     /// Permanently revoke an invitation, a peer or a credential
@@ -60,6 +68,7 @@ pub async fn run_admission_command(command: AdmissionCommand) -> anyhow::Result<
     match command {
         AdmissionCommand::Network(command) => return run_network_command(command).await,
         AdmissionCommand::Invite(arguments) => invite::run_invite(arguments).await,
+        AdmissionCommand::Enrol(arguments) => enrolment::run_enrol(arguments).await,
         AdmissionCommand::Credential(arguments) => credential::run_credential(arguments),
         AdmissionCommand::Revoke(arguments) => revoke::run_revoke(arguments).await,
         AdmissionCommand::Suspend(arguments) => station_limits::run_suspend(arguments).await,
@@ -84,6 +93,8 @@ pub enum NetworkCommand {
     },
     /// Show the peers, the capacity and the ranges of the whole network
     Health(health::HealthArguments),
+    /// List every peer with its owner, release, space, link rate and last contact
+    Peers(peers::PeersArguments),
     /// Show or set how long readings are kept
     #[command(subcommand)]
     Retention(retention::RetentionCommand),
@@ -181,6 +192,7 @@ async fn run_network_command(command: NetworkCommand) -> anyhow::Result<ExitCode
             println!("The network is initialized.");
         }
         NetworkCommand::Health(arguments) => return health::run_health(arguments).await,
+        NetworkCommand::Peers(arguments) => return peers::run_peers(arguments).await,
         NetworkCommand::Retention(command) => retention::run_retention_command(command).await?,
         NetworkCommand::Spares(arguments) => spares::run_spares_command(arguments).await?,
         NetworkCommand::Rate(arguments) => station_limits::run_rate_command(arguments).await?,

@@ -19,7 +19,15 @@ pub struct SecretOutput {
 }
 
 impl SecretOutput {
-    /// Writes `secret` as one line. It never replaces a file, which may have another secret.
+    /// Fails if the file exists, so that no secret is issued in vain.
+    pub fn check_file_is_absent(&self) -> anyhow::Result<()> {
+        match self.output.as_ref().filter(|path| path.exists()) {
+            Some(path) => anyhow::bail!("{} exists: refusing to overwrite it", path.display()),
+            None => Ok(()),
+        }
+    }
+
+    /// Writes `secret` and a line break. It never replaces a file, which may have another secret.
     pub fn write_secret(&self, secret: &str) -> anyhow::Result<()> {
         let Some(path) = &self.output else {
             return writeln!(io::stdout(), "{secret}").context("cannot write standard output");

@@ -95,7 +95,7 @@ pub async fn run_suspend(arguments: SuspendArguments) -> anyhow::Result<()> {
         }
         return Ok(());
     };
-    if !network.resolve_directory()?.has_station_credential(&station)? {
+    if !network.resolve_directory()?.list_credential_stations()?.contains(&station) {
         eprintln!("warning: `dorado network list` has no credential of station {station:?}");
     }
     change_limits(&network, |limits| {

@@ -16,7 +16,7 @@ use anyhow::{Context, ensure};
 use dorado_transport::Invitation;
 
 use super::{NodeArguments, data_directory::DataDirectory};
-use crate::network::{NetworkDirectory, read_secret};
+use crate::network::{NetworkDirectory, read_secret, split_enrolment_code};
 
 const INVITE_VARIABLE: &str = "DORADO_INVITE";
 /// A pipe holds at least this much, so writing a code to one never blocks.
@@ -25,7 +25,7 @@ const MAX_ARGUMENT_CODE_BYTES: usize = 4096;
 /// The flags that supply an invitation code.
 #[derive(clap::Args)]
 pub struct InvitationArguments {
-    /// Join with a code from `dorado invite`, or - to read it from standard input. It is saved, so
+    /// Join with a code from `dorado invite` or `dorado enrol`, or - to read it from standard input. It is saved, so
     /// later starts need no flag [env: DORADO_INVITE]
     #[arg(long, value_name = "CODE", conflicts_with_all = ["invite_file", "network"])]
     invite: Option<String>,
@@ -95,10 +95,15 @@ impl Admission {
         let invited = NetworkDirectory::for_invited_peer(&data_path);
         let is_default = arguments.network.is_default();
         if is_default && let Some(code) = arguments.invitation.read_code()? {
+            let (code, credential) =
+                split_enrolment_code(&code).context("invalid invitation code")?;
             let (invitation, join_names) =
-                Invitation::from_code(&code).context("invalid invitation code")?;
+                Invitation::from_code(code).context("invalid invitation code")?;
             let data_directory = DataDirectory::open(data_path, &invitation.get_root_public_key())?;
             invited.save_invitation(&invitation, &join_names)?;
+            credential
+                .iter()
+                .try_for_each(|credential| invited.save_enrolled_credential(credential))?;
             let api_token = invited.read_api_token()?;
             return Ok(Admission { data_directory, network: invited, invitation, api_token });
         }

@@ -1,5 +1,6 @@
 //! Networks of peers that are started by hand, and who may join and use a network.
 
+mod enrolment;
 mod invitations;
 mod operator_mistakes;
 mod raw_peer;
