@@ -43,6 +43,7 @@ pub use crate::{
     uploads::{
         SpoolOptions, UploadStatistics, count_spooled_uploads, count_undecided_uploads,
         get_undecided_path, serve_uploads,
+parse_forward_url,
     },
 };
 use crate::{

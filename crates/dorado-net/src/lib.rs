@@ -20,7 +20,9 @@ pub use identity::{IdentityError, KeyId, PeerKey, RootKey, RootPublicKey};
 pub use options::{ConnectionLimits, DIAL_BURST_SECONDS, FOREGROUND_DIAL_TOKENS, TransportOptions};
 pub use revocation::{BucketDigests, Revocation, RevocationSet, Subject};
 pub use signed_policy::{PolicyRank, SignedPolicy};
-pub use station_logins::{LoginError, LoginRecord, StationLogin, StationLogins, StationToken};
+pub use station_logins::{
+    LoginError, LoginOptions, LoginRecord, StationLogin, StationLogins, StationToken,
+};
 pub use trace::{CriticalPath, Span, Trace, WaitPhase};
 pub use transport::{
     CHUNK_BYTES, CallError, Destination, FRAME_HEADER_BYTES, MAX_MESSAGE_BYTES, MIN_WIRE_VERSION,

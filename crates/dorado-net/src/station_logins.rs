@@ -17,6 +17,7 @@ use crate::{
 };
 
 const CODE_KIND: &str = "login";
+const OPTIONS_CODE_KIND: &str = "loginoptions";
 
 /// What a console sends to identify itself.
 #[derive(Clone, Copy)]
@@ -53,28 +54,49 @@ impl StationLogin<'_> {
     }
 }
 
+/// What a peer does with a login's uploads, besides storing them. It has no `Debug`, as the URL may be secret.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoginOptions {
+    /// The service that also gets each upload.
+    pub forward_url: Option<String>,
+    /// The fields that are neither stored nor forwarded.
+    pub omitted_fields: Vec<String>,
+}
+
 /// The contents of one login's file.
 #[derive(Serialize, Deserialize)]
 pub struct LoginRecord {
     secret_hash: [u8; 32],
     /// The station's credential.
     pub credential: AccessCredential,
+    /// They are a second line, unless they are the default.
+    #[serde(skip)]
+    pub options: LoginOptions,
 }
 
 impl LoginRecord {
     /// Returns the record that lets `login` write with `credential`.
     pub fn new(login: StationLogin, credential: AccessCredential) -> LoginRecord {
-        LoginRecord { secret_hash: login.compute_secret_hash().into(), credential }
+        LoginRecord {
+            secret_hash: login.compute_secret_hash().into(),
+            credential,
+            options: LoginOptions::default(),
+        }
     }
 
     /// Parses the output of [`LoginRecord::to_text`].
     pub fn from_text(text: &str) -> Result<LoginRecord, CodeError> {
-        decode_code(CODE_KIND, text)
+        let (login, options) = text.trim().split_once('\n').unzip();
+        let options = options.map(|line| decode_code(OPTIONS_CODE_KIND, line)).transpose()?;
+        let record = decode_code(CODE_KIND, login.unwrap_or(text))?;
+        Ok(LoginRecord { options: options.unwrap_or_default(), ..record })
     }
 
-    /// Encodes the record as one line. The text is secret.
+    /// Encodes the record. The text is secret.
     pub fn to_text(&self) -> String {
-        encode_code(CODE_KIND, self) + "\n"
+        let options = (self.options != LoginOptions::default())
+            .then(|| encode_code(OPTIONS_CODE_KIND, &self.options) + "\n");
+        encode_code(CODE_KIND, self) + "\n" + &options.unwrap_or_default()
     }
 }
 
@@ -95,6 +117,8 @@ pub struct StationToken {
     pub station: String,
     /// The argument of `Node::authorize`. It is secret.
     pub token: String,
+    /// Those of the login.
+    pub options: LoginOptions,
 }
 
 /// The directory of a peer's station logins, which `dorado login` maintains. It need not exist.
@@ -123,18 +147,21 @@ impl StationLogins {
     pub async fn authenticate(&self, login: StationLogin<'_>) -> Result<StationToken, LoginError> {
         let path = self.get_record_path(login);
         let text = tokio::task::spawn_blocking(|| fs::read_to_string(path)).await;
-        let LoginRecord { secret_hash, credential } = match text.map_err(io::Error::other)? {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                return Err(LoginError::Unknown);
-            }
-            text => LoginRecord::from_text(&text?).map_err(io::Error::other)?,
-        };
+        let LoginRecord { secret_hash, credential, options } =
+            match text.map_err(io::Error::other)? {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                    return Err(LoginError::Unknown);
+                }
+                text => LoginRecord::from_text(&text?).map_err(io::Error::other)?,
+            };
         // The comparison of a `blake3::Hash` takes constant time.
         if login.compute_secret_hash() != secret_hash {
             return Err(LoginError::Unknown);
         }
         match credential.get_scope().clone() {
-            Scope::Station(station) => Ok(StationToken { station, token: credential.to_token() }),
+            Scope::Station(station) => {
+                Ok(StationToken { station, token: credential.to_token(), options })
+            }
             _ => Err(io::Error::other("its credential is not a station's").into()),
         }
     }

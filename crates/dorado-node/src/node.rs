@@ -321,6 +321,13 @@ impl Node {
         self.supervisor.get_peer().set_leaving(is_leaving);
     }
 
+    /// Makes this peer the last choice for new slots and no choice for spares, or ends that. It lasts
+    /// until the store is reopened.
+    pub fn set_conserving(&self, is_conserving: bool) {
+        let holder = &self.supervisor.get_peer().holder;
+        holder.is_conserving.store(is_conserving, std::sync::atomic::Ordering::Relaxed);
+    }
+
     /// Tells other peers that this one is stopping, and waits for its store. Takes at most 3 s.
     pub async fn announce_departure(&self) {
         let peer = self.supervisor.get_peer();

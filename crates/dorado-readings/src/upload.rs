@@ -35,6 +35,20 @@ const MEASUREMENT_PREFIXES: [&str; 14] = [
     "visibility",
     "wind",
 ];
+/// The name for [`UploadForm::remove_fields`] that selects every indoor field.
+const INDOOR_GROUP: &str = "indoor";
+/// The indoor fields whose names neither contain `indoor` nor a part `_in`. In `baromin`, `in` is a unit.
+const INDOOR_NAMES: [&str; 9] = [
+    "tempinf",
+    "tempinc",
+    "humidityin",
+    "dewpointin",
+    "dewptinf",
+    "feelslikein",
+    "co2in",
+    "co2in_24h",
+    "battin",
+];
 /// A shorter secret may occur in a field by chance.
 const MIN_DISTINCTIVE_SECRET_BYTES: usize = 8;
 
@@ -49,6 +63,30 @@ impl<'a> UploadForm<'a> {
     pub fn add_parameters(&mut self, encoded: &'a [u8]) {
         self.parameters
             .extend(form_urlencoded::parse(encoded.strip_prefix(b"?").unwrap_or(encoded)));
+    }
+
+    /// Returns the names and values, in the order in which they were sent.
+    pub fn list_parameters(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.parameters.iter().map(|(name, value)| (&**name, &**value))
+    }
+
+    /// Removes the fields with `names`, in any letter case. `indoor` is every indoor field.
+    pub fn remove_fields(&mut self, names: &[String]) {
+        self.parameters.retain(|(name, _)| {
+            let name = name.trim().to_ascii_lowercase();
+            let is_envelope = SECRET_NAMES
+                .iter()
+                .chain(&ENVELOPE_NAMES)
+                .any(|other| other.eq_ignore_ascii_case(&name));
+            let is_indoor = name.contains(INDOOR_GROUP)
+                || name.split('_').skip(1).any(|part| part == "in")
+                || INDOOR_NAMES.contains(&name.as_str());
+            let is_selected = |omitted: &String| {
+                omitted.eq_ignore_ascii_case(&name)
+                    || is_indoor && omitted.eq_ignore_ascii_case(INDOOR_GROUP)
+            };
+            is_envelope || !names.iter().any(is_selected)
+        });
     }
 
     /// Returns the first parameter with `name`, in any letter case, that is not empty.

@@ -97,6 +97,8 @@ impl Driver {
         let mut receiver =
             Receiver::new(shared.clone(), connection.clone(), session.peer, source, is_paced);
         receiver.is_relayed = socket.is_relayed();
+        let handshake_bytes = session.handshake_bytes.sent + session.handshake_bytes.received;
+        shared.link_bytes.fetch_add(overhead.get_link_bytes(handshake_bytes), Ordering::Relaxed);
         let limiters = Limiters::select(&receiver);
         if let Some(limiter) = &limiters.upload.limit {
             limiter.settle_reservation(0, session.handshake_bytes.sent);
@@ -208,6 +210,8 @@ impl Driver {
             };
         }
         if read_bytes > 0 {
+            let link_bytes = self.overhead.get_link_bytes(read_bytes);
+            self.receiver.shared.link_bytes.fetch_add(link_bytes, Ordering::Relaxed);
             self.liveness.record_receive();
             self.has_partial_record = !has_plaintext;
             self.has_recent_input = true;
@@ -293,6 +297,7 @@ impl Driver {
             return Ok(());
         }
         let wire_bytes = if batch.is_empty() { 0 } else { self.stream.encrypt_batch(&batch)? };
+        shared.link_bytes.fetch_add(self.overhead.get_link_bytes(wire_bytes), Ordering::Relaxed);
         if let Some(limiter) = &self.limiters.download.limit {
             limiter.charge_acknowledgements(self.overhead.get_acknowledgement_bytes(wire_bytes));
         }

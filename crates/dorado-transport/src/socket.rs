@@ -44,7 +44,14 @@ impl PacketOverhead {
         }
     }
 
-    /// Returns their acknowledgements in the other direction, one for every two packets.
+    /// Returns `byte_count` with those headers and their acknowledgements.
+    pub fn get_link_bytes(&self, byte_count: usize) -> u64 {
+        (byte_count
+            + self.get_header_bytes(byte_count)
+            + self.get_acknowledgement_bytes(byte_count)) as u64
+    }
+
+    /// Returns the acknowledgements of those packets in the other direction, one for every two packets.
     pub fn get_acknowledgement_bytes(&self, byte_count: usize) -> usize {
         self.get_header_bytes(byte_count) / 2
     }

@@ -68,6 +68,8 @@ pub(crate) struct Shared {
     pub is_loopback_paced: std::sync::atomic::AtomicBool,
     pub sent_bytes: [AtomicU64; 4],
     pub received_bytes: [AtomicU64; 4],
+    /// Both directions, with TLS and packet headers.
+    pub link_bytes: AtomicU64,
     pub dial_count: AtomicU64,
     pub refused_connection_count: AtomicU64,
     use_counter: Arc<AtomicU64>,
@@ -171,6 +173,7 @@ impl SocketTransport {
             is_loopback_paced: Default::default(),
             sent_bytes: Default::default(),
             received_bytes: Default::default(),
+            link_bytes: AtomicU64::new(0),
             dial_count: AtomicU64::new(0),
             use_counter,
             credentials,
@@ -190,6 +193,11 @@ impl SocketTransport {
     /// Returns the address of the listener, with the port that was chosen for port 0.
     pub fn get_local_address(&self) -> SocketAddr {
         self.local_address
+    }
+
+    /// Returns the bytes sent and received, with estimates of packet headers and acknowledgements.
+    pub fn get_link_bytes(&self) -> u64 {
+        self.shared.link_bytes.load(Ordering::Relaxed)
     }
 
     /// Replaces [`TransportOptions::advertised_address`]. It has no effect on a discovered address.

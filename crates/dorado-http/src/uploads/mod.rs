@@ -6,6 +6,7 @@
 //! Consoles give up after a few attempts, so the spool retries each upload until it is acknowledged.
 
 mod key_selection;
+mod forwarding;
 mod spool;
 mod spool_file;
 mod spool_state;
@@ -31,14 +32,15 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
-use self::{
-    spool::{CONSOLE_RETRY_PERIOD, Spool},
-    writer::{Upload, UploadError},
-};
 pub use self::{
+    forwarding::parse_forward_url,
     spool::{SpoolOptions, count_spooled_uploads},
     statistics::UploadStatistics,
     undecided::{count_undecided_uploads, get_undecided_path},
+};
+use self::{
+    spool::{CONSOLE_RETRY_PERIOD, Spool},
+    writer::{Upload, UploadError},
 };
 use crate::{
     body::{BodyLimit, RequestBody},
@@ -94,6 +96,7 @@ pub async fn serve_uploads(
         spool: spool.clone(),
         body_budget,
         attempts: Mutex::default(),
+        forwarder: forwarding::Forwarder::new(statistics.clone()),
         statistics: statistics.clone(),
     });
     // Consoles let their owners type the path, so every path is served.
@@ -166,6 +169,7 @@ struct Uploads {
     spool: Arc<Spool>,
     body_budget: Arc<MemoryBudget>,
     attempts: Mutex<LoginAttempts>,
+    forwarder: forwarding::Forwarder,
     statistics: Arc<UploadStatistics>,
 }
 
@@ -205,7 +209,13 @@ impl Uploads {
             return Err(refuse_size());
         }
         let address = *head.extensions.get().expect("the server adds the address");
-        let StationToken { station, token } = self.authenticate_station(&form, address).await?;
+        let StationToken { station, token, options } =
+            self.authenticate_station(&form, address).await?;
+        form.remove_fields(&options.omitted_fields);
+        // The other service's feed does not depend on whether this network takes the reading.
+        if let Some(url) = &options.forward_url {
+            self.forwarder.forward_upload(url, &head.method, &form);
+        }
         self.node
             .authorize(&token)
             .map_err(|error| Refusal::Unauthorized(format!("station {station:?}: {error}")))?;

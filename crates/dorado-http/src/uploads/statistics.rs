@@ -14,6 +14,7 @@ use prometheus_client::{
 #[derive(Default)]
 pub struct UploadStatistics {
     counts: Family<[(&'static str, u16); 1], Counter>,
+    forward_counts: Family<[(&'static str, &'static str); 1], Counter>,
     last_refusal: Mutex<Option<(Instant, StatusCode, String)>>,
 }
 
@@ -29,6 +30,15 @@ impl UploadStatistics {
         *self.last_refusal.lock() = Some((Instant::now(), status, cause));
     }
 
+    /// Counts a forwarded upload, and logs the cause of a failure, which must contain no secret.
+    pub(super) fn record_forward(&self, result: Result<(), String>) {
+        if let Err(cause) = &result {
+            tracing::warn!("cannot forward an upload: {cause}");
+        }
+        let label = if result.is_ok() { "accepted" } else { "failed" };
+        self.forward_counts.get_or_create(&[("result", label)]).inc();
+    }
+
     pub(crate) fn get_last_refusal(&self) -> Option<UploadRefusal> {
         let (time, status, cause) = self.last_refusal.lock().clone()?;
         Some(UploadRefusal { age_s: time.elapsed().as_secs(), status: status.as_u16(), cause })
@@ -36,5 +46,10 @@ impl UploadStatistics {
 
     pub(crate) fn register_metrics(&self, registry: &mut Registry) {
         registry.register("uploads", "Responses to stations' uploads", self.counts.clone());
+        registry.register(
+            "forwarded_uploads",
+            "Uploads passed to another service",
+            self.forward_counts.clone(),
+        );
     }
 }

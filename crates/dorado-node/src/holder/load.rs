@@ -65,6 +65,11 @@ impl Holder {
         }
         load.load_bytes = load.load_bytes.saturating_add(*byte_count);
         *byte_count = byte_count.saturating_add(request.reserved_bytes).min(MAX_RESERVED_BYTES);
+        if self.is_conserving.load(Ordering::Relaxed) {
+            // Only a repair without another candidate uses the reserve.
+            load.repair_reserve_bytes = load.get_repairable_bytes();
+            (load.free_bytes, load.spares.room_bytes) = (Some(0), 0);
+        }
         ProbeReply { load, site }
     }
 

@@ -76,6 +76,8 @@ pub struct Holder {
     /// Starts the next scrub before it is due.
     scrub_request: Notify,
     is_leaving: AtomicBool,
+    /// True while this peer takes no slot or spare that another peer can take.
+    pub is_conserving: AtomicBool,
     /// Ranges that are queued for a rebuild, or being rebuilt.
     rebuild_count: AtomicU64,
     written_fragment_count: AtomicU64,
@@ -103,6 +105,7 @@ impl Holder {
             commit_latency: CommitLatency::default(),
             scrub_request: Notify::new(),
             is_leaving: AtomicBool::new(false),
+            is_conserving: AtomicBool::new(false),
             rebuild_count: AtomicU64::new(0),
             written_fragment_count: AtomicU64::new(0),
             repaired_fragment_count: AtomicU64::new(0),

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use dorado_client::Client;
 use dorado_core::PeerId;
-use dorado_net::{AccessCredential, LoginRecord, Scope, StationLogin, Subject};
+use dorado_net::{AccessCredential, LoginOptions, LoginRecord, Scope, StationLogin, Subject};
 
 use super::{
     NetworkDirectory, OfflineNetwork, ROOT_KEY_NAME, ledger::list_files, secrets::read_secret,
@@ -56,6 +56,13 @@ pub struct AddArguments {
     /// File with the PASSKEY of an Ecowitt console, which has no password, or - for standard input
     #[arg(long, value_name = "FILE")]
     passkey_file: Option<PathBuf>,
+    /// Also send each upload to URL, whose parameters replace the console's, such as its ID and
+    /// PASSWORD. With - the URL is read from standard input
+    #[arg(long, value_name = "URL")]
+    forward: Option<String>,
+    /// Neither store nor forward the field NAME, or with `indoor` any indoor field. May be repeated
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    omit_field: Vec<String>,
     #[command(flatten)]
     directory: LoginDirectory,
 }
@@ -122,8 +129,12 @@ async fn print_logins(directory: &LoginDirectory) -> anyhow::Result<()> {
         };
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         let (kind, id) = (name.split('-').next(), credential.get_id().to_string());
+        let options = files::parse_file(&path, LoginRecord::from_text)?.options;
+        let url = options.forward_url.and_then(|url| dorado_http::parse_forward_url(&url).ok());
         print_json_line(&serde_json::json!({
-            "station": station, "kind": kind, "credential": id, "revoked": is_revoked
+            "station": station, "kind": kind, "credential": id, "revoked": is_revoked,
+            "forward_host": url.as_ref().and_then(|url| url.host_str()),
+            "omitted_fields": options.omitted_fields,
         }))?;
     }
     Ok(())
@@ -185,9 +196,25 @@ fn list_logins(
 }
 
 fn add_login(arguments: AddArguments) -> anyhow::Result<()> {
-    let AddArguments { station, credential_file, password_file, passkey_file, directory } =
-        arguments;
+    let AddArguments {
+        station,
+        credential_file,
+        password_file,
+        passkey_file,
+        forward,
+        omit_field,
+        directory,
+    } = arguments;
     let network = directory.resolve_directory()?;
+    let forward_url = match forward.as_deref() {
+        Some("-") => Some(read_secret("-".as_ref(), "URL")?),
+        _ => forward,
+    };
+    if let Some(Err(cause)) = forward_url.as_deref().map(dorado_http::parse_forward_url) {
+        return Err(crate::create_usage_error(format_args!("--forward: {cause}")));
+    }
+    let omitted_fields = omit_field.iter().map(|name| name.trim().to_owned()).collect();
+    let mut options = LoginOptions { forward_url, omitted_fields };
     let secret = match (&password_file, &passkey_file) {
         (Some(path), _) => read_secret(path, "password")?,
         (_, Some(path)) => read_secret(path, "passkey")?,
@@ -222,9 +249,19 @@ fn add_login(arguments: AddArguments) -> anyhow::Result<()> {
         ))
         .context("cannot create the station's credential: pass it with --credential-file")?,
     };
+    // A new password must neither publish private fields nor end the other service's feed.
+    for (_, other_path, _) in list_logins(&network)?.iter().filter(|login| login.0 == station) {
+        let earlier = files::parse_file(other_path, LoginRecord::from_text)?.options;
+        if options.omitted_fields.is_empty() {
+            options.omitted_fields = earlier.omitted_fields;
+        }
+        options.forward_url = options.forward_url.or(earlier.forward_url);
+    }
     let id = credential.get_id();
+    let mut record = LoginRecord::new(login, credential);
+    record.options = options;
     files::create_private_directory(logins.get_directory())?;
-    files::replace_file(&path, LoginRecord::new(login, credential).to_text().as_bytes())?;
+    files::replace_file(&path, record.to_text().as_bytes())?;
     if passkey_file.is_some() {
         let password_path =
             logins.get_record_path(StationLogin::Password { station: &station, password: "" });
@@ -236,6 +273,12 @@ fn add_login(arguments: AddArguments) -> anyhow::Result<()> {
         }
     }
     eprintln!("Station {station:?} can upload with credential {id}.");
+    match record.options.omitted_fields.join(", ").as_str() {
+        "" => eprintln!(
+            "The network can read every field. `--omit-field indoor` keeps indoor ones private."
+        ),
+        names => eprintln!("These fields stay private: {names}."),
+    }
     if password_file.is_none() && passkey_file.is_none() {
         println!("{secret}");
     }

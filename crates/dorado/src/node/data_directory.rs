@@ -192,6 +192,11 @@ impl DataDirectory {
         DataDirectory::get_spool_path_in(&self.path)
     }
 
+    /// Returns the file of this month's traffic.
+    pub fn get_traffic_path(&self) -> PathBuf {
+        self.path.join("traffic.json")
+    }
+
     /// Returns the file of the upload spool in the data directory `path`, which need not be open.
     pub fn get_spool_path_in(path: &Path) -> PathBuf {
         path.join(SPOOL_NAME)

@@ -6,7 +6,7 @@
 use std::{
     io,
     net::{SocketAddr, ToSocketAddrs},
-    sync::Arc,
+    sync::Weak,
     time::Duration,
 };
 
@@ -84,12 +84,12 @@ async fn watch_join_names<F: Future<Output = Vec<SocketAddr>>>(
 
 /// Keeps the address that `transport` advertises among those of `name`.
 pub async fn watch_advertised_name<F: Future<Output = Vec<SocketAddr>>>(
-    transport: Arc<SocketTransport>,
+    transport: Weak<SocketTransport>,
     name: String,
     look_up: impl Fn(String) -> F,
 ) {
     while name.parse::<SocketAddr>().is_err()
-        && let Some(current) = transport.get_advertised_address()
+        && let Some(current) = transport.upgrade().and_then(|open| open.get_advertised_address())
     {
         tokio::time::sleep(RETRY_INTERVAL).await;
         let addresses = look_up(name.clone()).await;
@@ -99,6 +99,7 @@ pub async fn watch_advertised_name<F: Future<Output = Vec<SocketAddr>>>(
         };
         if !addresses.contains(&current)
             && let Some(address) = addresses.iter().find(is_usable)
+            && let Some(transport) = transport.upgrade()
         {
             transport.set_advertised_address(*address);
         }
@@ -107,7 +108,7 @@ pub async fn watch_advertised_name<F: Future<Output = Vec<SocketAddr>>>(
 
 #[cfg(test)]
 mod tests {
-    use std::{cell::RefCell, future::ready};
+    use std::{cell::RefCell, future::ready, sync::Arc};
 
     use dorado_net::{PeerKey, RootKey, TransportOptions};
     use dorado_transport::{Credentials, Invitation};
@@ -156,7 +157,7 @@ mod tests {
         ] {
             let parse_address = |text: &str| text.parse().unwrap();
             let look_up = |_| ready(answer.split_whitespace().map(parse_address).collect());
-            let watch = watch_advertised_name(transport.clone(), NAME.to_owned(), look_up);
+            let watch = watch_advertised_name(Arc::downgrade(&transport), NAME.to_owned(), look_up);
             timeout(2 * RETRY_INTERVAL, watch).await.unwrap_err();
             let expected = Some(create_address(expected_host));
             assert_eq!(transport.get_advertised_address(), expected, "{answer}");

@@ -13,6 +13,7 @@ const HOME_LIMITS: Limits = Limits {
     storage_bytes: Some(10_000_000_000),
     upload_bytes_per_second: Some(20_000_000 / 8),
     download_bytes_per_second: Some(100_000_000 / 8),
+    monthly_bytes: None,
     connection_count: 640,
     dials_per_second: 50,
 };
@@ -20,12 +21,14 @@ const DEDICATED_LIMITS: Limits = Limits {
     storage_bytes: None,
     upload_bytes_per_second: None,
     download_bytes_per_second: None,
+    monthly_bytes: None,
     connection_count: 2048,
     dials_per_second: 500,
 };
 
 /// Smaller values are numbers whose unit was omitted: no peer works with them.
 const MIN_STORAGE_BYTES: u64 = 1_000_000;
+const MIN_MONTHLY_BYTES: u64 = 1_000_000;
 const MIN_BYTES_PER_SECOND: u64 = 10_000;
 
 /// Selects the defaults of the limits.
@@ -49,6 +52,9 @@ pub struct LimitArguments {
     /// Cap on the bytes received from other peers per second, such as 100Mbit, or unlimited
     #[arg(long, value_name = "RATE", value_parser = parse_rate_limit)]
     download_limit: Option<Limit>,
+    /// Cap on the bytes to and from other peers in a calendar month, such as 200GB [default: unlimited]
+    #[arg(long, value_name = "SIZE", value_parser = parse_monthly_limit)]
+    monthly_limit: Option<Limit>,
     /// Cap on the size of the data directory, such as 2GB, or unlimited
     #[arg(long, value_name = "SIZE", value_parser = parse_storage_limit)]
     storage_limit: Option<Limit>,
@@ -71,6 +77,7 @@ pub struct Limits {
     pub storage_bytes: Option<u64>,
     pub upload_bytes_per_second: Option<u64>,
     pub download_bytes_per_second: Option<u64>,
+    pub monthly_bytes: Option<u64>,
     pub connection_count: usize,
     pub dials_per_second: u32,
 }
@@ -92,6 +99,7 @@ impl LimitArguments {
                 self.download_limit,
                 defaults.download_bytes_per_second,
             ),
+            monthly_bytes: select(self.monthly_limit, defaults.monthly_bytes),
             connection_count: self.max_connections.unwrap_or(defaults.connection_count),
             dials_per_second: self.dial_rate.unwrap_or(defaults.dials_per_second),
         }
@@ -121,6 +129,10 @@ impl fmt::Display for Limits {
 
 fn parse_storage_limit(text: &str) -> Result<Limit, String> {
     parse_limit(text, units::parse_size, MIN_STORAGE_BYTES, "1MB, with a unit as in 10GB")
+}
+
+fn parse_monthly_limit(text: &str) -> Result<Limit, String> {
+    parse_limit(text, units::parse_size, MIN_MONTHLY_BYTES, "1MB, with a unit as in 200GB")
 }
 
 fn parse_rate_limit(text: &str) -> Result<Limit, String> {

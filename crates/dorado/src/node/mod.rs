@@ -8,6 +8,7 @@ mod identity_scrub;
 mod join;
 mod limits;
 mod log_limit;
+mod monthly_limit;
 mod position_file;
 mod stop_watchdog;
 mod stopped_peer;
@@ -27,7 +28,11 @@ use dorado_transport::{Credentials, Invitation, SocketTransport, TransportOption
 use tokio::net::TcpListener;
 use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 
-use self::{admission::Admission, stop_watchdog::StopWatchdog};
+use self::{
+    admission::Admission,
+    monthly_limit::{MonthlyLimit, TransportSwitch},
+    stop_watchdog::StopWatchdog,
+};
 pub use self::{
     admission::{hide_invitation_code, select_network_directory},
     arguments::{NodeArguments, is_lookup_failure},
@@ -43,6 +48,8 @@ const MIN_SILENCE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(
 
 /// Maximum duration of the departure. The process must exit within 10 s of a signal.
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(7);
+
+const SAVE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Runs a peer until a signal or `dorado leave` stops it.
 pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
@@ -71,8 +78,13 @@ pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
     let api = listener.local_addr()?;
     let upload_listener = bind_upload_listener(arguments.uploads).await?;
     let uploads = upload_listener.as_ref().map(TcpListener::local_addr).transpose()?;
-    let (node, address) =
+    let mut monthly_limit = (arguments.get_limits().monthly_bytes)
+        .map(|limit_bytes| MonthlyLimit::load(limit_bytes, data_directory.get_traffic_path()));
+    let (node, address, switch) =
         start_peer(&arguments, &data_directory, &invitation, join_addresses).await?;
+    if monthly_limit.as_ref().is_some_and(MonthlyLimit::is_exhausted) {
+        switch.close_transport();
+    }
     tokio::spawn(join::refresh_addresses(node.clone(), join_names, arguments.get_listen_address()));
     let peer_id = node.get_status().peer_id.to_string();
     let access = ApiAccess { api_token: api_token.clone(), host_names: arguments.api_host.clone() };
@@ -111,7 +123,14 @@ pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
     let (peer_id, invitation_id) = (&peer_file.peer_id, invitation.get_id());
     tracing::info!(%peer_id, %address, %invitation_id, "peer started");
 
+    let enforcement = async {
+        match &mut monthly_limit {
+            Some(limit) => limit.enforce_limit(&node, &switch).await,
+            None => std::future::pending().await,
+        }
+    };
     let result = tokio::select! {
+        () = enforcement => unreachable!("the monthly limit applies until the peer stops"),
         () = signals.wait_for_signal() => Ok(()),
         error = node.wait_for_fatal_failure() => {
             if let dorado_storage::StoreError::Duplicated = error {
@@ -132,6 +151,10 @@ pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
             tracing::warn!("departure did not finish within {DEPARTURE_TIMEOUT:?}");
         }
     }
+    if let Some(limit) = &mut monthly_limit {
+        // After a timeout the file has its earlier totals, which are ahead.
+        let _ = tokio::time::timeout(SAVE_TIMEOUT, limit.save_final_totals(&switch)).await;
+    }
     data_directory.remove_peer_file();
     result
 }
@@ -142,13 +165,13 @@ async fn bind_upload_listener(address: Option<SocketAddr>) -> anyhow::Result<Opt
     listener.map(Some).with_context(|| format!("cannot listen on --uploads {address}"))
 }
 
-/// Returns the peer, and the address that it advertises.
+/// Returns the peer, the address that it advertises, and its transport.
 async fn start_peer(
     arguments: &NodeArguments,
     data_directory: &DataDirectory,
     invitation: &Invitation,
     mut join_addresses: Vec<SocketAddr>,
-) -> anyhow::Result<(Node, SocketAddr)> {
+) -> anyhow::Result<(Node, SocketAddr, Arc<TransportSwitch>)> {
     let peer_key = data_directory.load_or_create_key()?;
     let credentials = Credentials::new(invitation, &peer_key);
     let revocations = credentials.get_revocations().clone();
@@ -163,14 +186,27 @@ async fn start_peer(
         silence_timeout: arguments.get_failure_timeout().max(MIN_SILENCE_TIMEOUT),
         ..TransportOptions::default()
     };
-    let transport = (SocketTransport::bind(arguments.get_listen_address(), credentials, options)
-        .await)
-        .context("cannot start the peer-to-peer transport")?;
+    let listen_address = arguments.get_listen_address();
+    let name = arguments.advertise.as_ref().map(|named| named.name.clone());
+    let switch = Arc::new(TransportSwitch::new(Box::new(move || {
+        let (binding, name) = (
+            SocketTransport::bind(listen_address, credentials.clone(), options.clone()),
+            name.clone(),
+        );
+        Box::pin(async move {
+            let transport = Arc::new(binding.await?);
+            if let Some(name) = name {
+                let weak_transport = Arc::downgrade(&transport);
+                tokio::spawn(join::watch_advertised_name(weak_transport, name, join::look_up_name));
+            }
+            Ok(transport)
+        })
+    })));
+    let transport = switch.open_transport().await?;
     let listen_address = transport.get_local_address();
-    let transport = Arc::new(transport);
-    if let Some(name) = arguments.advertise.as_ref().map(|named| named.name.clone()) {
-        tokio::spawn(join::watch_advertised_name(transport.clone(), name, join::look_up_name));
-    }
+    // Only a peer with a monthly limit pays for the switch's lock in each call.
+    let transport: Arc<dyn dorado_net::Transport> =
+        if arguments.get_limits().monthly_bytes.is_some() { switch.clone() } else { transport };
     let address = arguments.get_advertised_address().unwrap_or(listen_address);
     let contact = Contact { id: peer_key.get_peer_id(), address };
 
@@ -197,7 +233,7 @@ async fn start_peer(
     data_directory.spawn_scrub(config.scrub_interval)?;
     let node = Node::start(config, environment)
         .with_context(|| format!("cannot open the store in {}", store_path.display()))?;
-    Ok((node, address))
+    Ok((node, address, switch))
 }
 
 /// Makes a panic end the process, in every build profile. A package from `cargo package` lacks the

@@ -18,6 +18,7 @@ mod health;
 mod late_batches;
 mod leave;
 mod loss_recovery;
+mod monthly_limit;
 mod network;
 mod node_flags;
 mod operator_commands;

@@ -1,8 +1,8 @@
 //! The upload listener of a real peer.
 
 use std::{
-    io::{Read, Write},
-    net::{SocketAddr, TcpStream},
+    io::{BufRead, BufReader, Read, Write},
+    net::{SocketAddr, TcpListener, TcpStream},
     path::Path,
 };
 
@@ -189,4 +189,38 @@ async fn spool_from_a_backup_undoes_no_delete_and_keeps_the_reading_importable()
     assert!(report.contains("1 uploaded readings are set aside"), "{report}");
     cluster.run_dorado("import cluster/peer-0/uploads.undecided.jsonl").await.assert_success();
     assert_eq!(cluster.run_dorado(scan).await.assert_success(), full_table);
+}
+
+#[tokio::test]
+async fn upload_is_forwarded_without_omitted_fields_and_does_not_wait_for_the_service() {
+    let cluster = Cluster::start(14, "--uploads 127.0.0.1:0").await;
+    let address = PeerFile::read(&cluster.get_peer(0).data_dir).unwrap().uploads.unwrap();
+    let service = TcpListener::bind("127.0.0.1:0").unwrap();
+    service.set_nonblocking(true).unwrap();
+    let add = "login add 8812 --cluster cluster";
+    cluster.run_dorado(&format!("{add} --forward ftp://a")).await.assert_exit(2, "http://");
+    cluster.run_dorado(&format!("{add} --omit-field indoor,UV")).await.assert_success();
+    let url = format!("http://{}/update?ID=KOLD&PASSWORD=oldsecret", service.local_addr().unwrap());
+    let password = cluster.run_dorado(&format!("{add} --forward {url}")).await.assert_success();
+    let fields = "dateutc=2020-1-7+15:0:0&baromin=30.1&indoortempf=70&HumidityIn=40&pm25_in=3&uv=1";
+    let query = format!("ID=8812&PASSWORD={}&{fields}", password.trim());
+
+    // The service has not even accepted the connection.
+    assert!(send_upload(address, &query).ends_with("success\n"));
+    let (stream, _) = wait_until("the peer connects", async || service.accept()).await;
+    let request_line = BufReader::new(stream).lines().next().unwrap().unwrap();
+    let expected_query = "ID=KOLD&PASSWORD=oldsecret&dateutc=2020-1-7+15%3A0%3A0&baromin=30.1";
+    assert_eq!(request_line, format!("GET /update?{expected_query} HTTP/1.1"));
+    let table = cluster.run_dorado("scan --format csv").await.assert_success();
+    assert_eq!(table, "station,time,baromin[inHg]\n8812,2020-01-07T15:00:00.000Z,30.1\n");
+
+    wait_until("the failure is counted", async || {
+        let metrics = cluster.create_client(0).get_metrics().await?;
+        ensure!(metrics.contains("dorado_forwarded_uploads_total{result=\"failed\"} 1\n"));
+        Ok(())
+    })
+    .await;
+    let log = std::fs::read_to_string(cluster.get_path("cluster/logs/peer-0.log")).unwrap();
+    let listing = cluster.run_dorado("login list --cluster cluster").await.assert_success();
+    assert!(log.contains("cannot forward an upload") && !(log + &listing).contains("oldsecret"));
 }
