@@ -42,8 +42,7 @@ pub use crate::{
     server::ServerLimits,
     uploads::{
         SpoolOptions, UploadStatistics, count_spooled_uploads, count_undecided_uploads,
-        get_undecided_path, serve_uploads,
-parse_forward_url,
+        get_undecided_path, parse_forward_url, serve_uploads,
     },
 };
 use crate::{

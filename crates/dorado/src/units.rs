@@ -48,7 +48,12 @@ pub fn parse_write_rate(text: &str) -> Result<WriteRate, String> {
 
 /// Returns a text that [`parse_write_rate`] accepts.
 pub fn format_write_rate(rate: WriteRate) -> String {
-    let period = humantime::format_duration(Duration::from_secs(rate.period_s.get()));
+    let period_s = rate.period_s.get();
+    let units = [(86_400, "day"), (3600, "h"), (60, "min")];
+    let (unit_s, unit) =
+        units.into_iter().find(|(unit_s, _)| period_s.is_multiple_of(*unit_s)).unwrap_or((1, "s"));
+    let period =
+        if period_s == unit_s { unit.into() } else { format!("{}{unit}", period_s / unit_s) };
     format!("{}/{period}", ByteSize(rate.byte_count.get()).display().si())
 }
 

@@ -5,8 +5,8 @@
 //!
 //! Consoles give up after a few attempts, so the spool retries each upload until it is acknowledged.
 
-mod key_selection;
 mod forwarding;
+mod key_selection;
 mod spool;
 mod spool_file;
 mod spool_state;
