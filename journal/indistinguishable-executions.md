@@ -100,7 +100,7 @@ So H must refuse. It cannot tell that from the execution in which they restart w
 A rule can only choose the execution that has the errors. **It holds**, as the impossibility of non-blocking atomic commit in a partition.
 
 - *Withdrawing a generation that has no write* when the partition ends would shorten the errors to the partition's duration. It needs a stored state in which the old
-  holders are blocked but keep their rows, and a second agreement among the new holders. It was not built.
+  holders are blocked but keep their rows, and a second agreement among the new holders. It was not built, so the errors after the partition are a known issue. A reviewer noted that stopped holders count as cut off, and that *only errors* is shown for a declaration, not for an accepted restore.
 
 ## Two declarations in the wrong order
 

@@ -92,9 +92,21 @@ fn offer_that_arrives_after_the_installation_has_failed_has_no_effect() {
     });
 }
 
-/// A majority of the new holders learns the declaration in a partition. The old holders learn it last.
 #[test]
 fn declaration_that_eight_isolated_holders_have_learned_acknowledges_and_loses_no_write() {
+    assert!(!isolate_eight_holders_of_declaration());
+}
+
+#[test]
+#[should_panic(expected = "the range needs an operator")]
+fn range_resumes_after_a_declaration_that_eight_isolated_holders_have_learned() {
+    assert!(isolate_eight_holders_of_declaration(), "the range needs an operator");
+}
+
+/// A majority of the new holders learns the declaration in a partition. The old holders learn it last.
+/// Returns true if the range is readable after the partition, without a command.
+fn isolate_eight_holders_of_declaration() -> bool {
+    let mut is_readable = false;
     run_outside_history(disable_spares(build_options(1000)), async |cluster| {
         let Declaration { encoded, old_holders, operator, new_holders } =
             propose_declaration(cluster).await;
@@ -112,11 +124,12 @@ fn declaration_that_eight_isolated_holders_have_learned_acknowledges_and_loses_n
         cluster.sleep(STEP_TIMEOUT).await;
         assert_eq!(get_generation(cluster, old_holders[0]).await, 1);
         cluster.write(operator, build_put(cluster, KEY)).await.unwrap_err();
-        get_version(cluster, operator).await.unwrap_err();
+        is_readable = get_version(cluster, operator).await.is_ok();
 
         let lost = cluster.propose_loss_declaration(operator, KEY.into(), 2).await.unwrap();
         cluster.install_descriptor(operator, lost.descriptor).await.unwrap();
         merge_and_close(cluster, operator, 2).await;
         assert_eq!(get_version(cluster, operator).await, Ok(Some(written)));
     });
+    is_readable
 }

@@ -57,6 +57,11 @@ pub async fn propose_acceptances(
         .await
 }
 
+/// Asserts that `error` asks for force because of silent peers. Too few known holders need it too.
+pub fn assert_silence_requires_force(error: &str) {
+    assert!(error.contains("--force") && !error.contains("unknown peers"), "{error}");
+}
+
 /// Restarts `peers` from copies of their files.
 pub fn restore_peers(cluster: &Cluster, peers: &[usize]) {
     for &peer in peers {
@@ -253,7 +258,7 @@ fn force_counts_silent_holders_as_lost_but_none_that_another_peer_reaches() {
         let failed = holders.iter().filter(|&&peer| peer != operator).take(6);
         failed.for_each(|&peer| cluster.crash_peer(peer, CrashKind::PowerLoss));
         let error = propose(false).await.unwrap_err().to_string();
-        assert!(error.contains("--force"), "{error}");
+        assert_silence_requires_force(&error);
         assert_eq!(propose(true).await.unwrap().voter_count, 8);
         holders.iter().for_each(|&peer| cluster.start_peer(peer));
     });
@@ -472,7 +477,7 @@ fn assert_restarted_peers_count_silent_holders(has_backups: bool) {
                 });
             let count = proposal.await.map(|page| page.declarations.len());
             let error = count.expect_err("the later writes are discarded").to_string();
-            assert!(error.contains("--force"), "{error}");
+            assert_silence_requires_force(&error);
         }
     });
 }
@@ -880,7 +885,7 @@ fn assert_relayed_holders_are_silent(relay_indices: [usize; 6]) {
     });
     assert_eq!(report.result, Ok(()));
     let error = outcomes.remove(0).unwrap_err().to_string();
-    assert!(error.contains("--force"), "{error}");
+    assert_silence_requires_force(&error);
     assert_eq!(outcomes, [Ok(())]);
 }
 

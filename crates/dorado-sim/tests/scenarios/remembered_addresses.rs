@@ -136,6 +136,8 @@ fn holders_that_answer_at_remembered_addresses_are_asked_for_their_descriptor() 
         });
         cluster.get_network().remove_fault(partition);
         let result = count_proposals(cluster, founders[0], command, false).await;
+        // This error would only mean that the command has not found the running holders.
+        assert!(!format!("{result:?}").contains("unknown peers"), "{result:?}");
         assert_eq!(result.unwrap_or(0), 0, "the data of running peers is discarded");
     });
 }

@@ -616,7 +616,7 @@ fn acceptance_ends_the_wait_for_witnesses_that_are_gone() {
         others[..4].iter().for_each(|&peer| cluster.start_peer(peer));
         kill_peers(cluster, &others[..4]);
         let error = propose(false).await.map(drop).unwrap_err().to_string();
-        assert!(error.contains("--force"), "{error}");
+        crate::loss_evidence::assert_silence_requires_force(&error);
         let acceptance = propose(true).await.unwrap().declarations.remove(0);
         cluster.install_descriptor(returning[0], acceptance.descriptor).await.unwrap();
     });
