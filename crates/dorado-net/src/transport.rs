@@ -258,6 +258,15 @@ pub struct TrafficCounters {
     pub lowest_negotiated_wire_version: Option<u32>,
 }
 
+/// The path that the packets of a connection take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PathKind {
+    /// Between the two peers, which may be behind NATs.
+    Direct,
+    /// Through a third peer, whose uplink it uses. The round trip is about twice as long.
+    Relayed,
+}
+
 /// Answers the requests of other peers.
 pub trait RequestHandler: Send + Sync + 'static {
     /// Returns the response to `request` from the authenticated peer `sender`.
@@ -297,6 +306,11 @@ pub trait Transport: Send + Sync + 'static {
     /// That always holds for a transport without relays.
     fn has_listened(&self, _contact: Contact) -> bool {
         true
+    }
+
+    /// Returns the current path to `peer`, if there is an established connection to it.
+    fn find_path(&self, _peer: PeerId) -> Option<PathKind> {
+        None
     }
 
     /// Returns the invitation with which `peer` was admitted, if there is a connection to it.

@@ -175,6 +175,8 @@ pub(crate) struct Connection {
     pub last_use: AtomicU64,
     /// Set by the handshake.
     pub is_traversal: AtomicBool,
+    /// The kind of path at the driver's last step.
+    pub is_relayed: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -194,7 +196,13 @@ impl Connection {
             outbox_datagram_bytes: 0,
             driver_waker: None,
         });
-        Connection { id, last_use: AtomicU64::new(id), is_traversal: false.into(), state }
+        Connection {
+            id,
+            last_use: AtomicU64::new(id),
+            is_traversal: false.into(),
+            is_relayed: false.into(),
+            state,
+        }
     }
 
     pub fn is_traversal(&self) -> bool {

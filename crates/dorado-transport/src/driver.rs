@@ -152,6 +152,7 @@ impl Driver {
     fn run_step(&mut self, context: &mut Context) -> Result<bool, ConnectionError> {
         if self.stream.socket.is_relayed() != self.receiver.is_relayed {
             self.receiver.is_relayed ^= true;
+            self.receiver.connection.is_relayed.store(self.receiver.is_relayed, Ordering::Relaxed);
             self.limiters = Limiters::select(&self.receiver);
             (self.download_ticket, self.upload_tickets) = Default::default();
         }

@@ -14,7 +14,7 @@ use std::{
 };
 
 use dorado_core::{Contact, PeerId};
-use dorado_net::{CallError, ConnectionLimits, Destination, KeyId, TrafficClass};
+use dorado_net::{CallError, ConnectionLimits, Destination, KeyId, PathKind, TrafficClass};
 use rustc_hash::FxHashMap;
 use tokio::{sync::Notify, time::Instant};
 
@@ -131,6 +131,11 @@ impl Pool {
 
     pub fn find_invitation(&self, peer: PeerId) -> Option<KeyId> {
         self.entries.get(&self.by_peer.get(&peer)?.id)?.invitation
+    }
+
+    pub fn find_path(&self, peer: PeerId) -> Option<PathKind> {
+        let is_relayed = self.by_peer.get(&peer)?.is_relayed.load(Ordering::Relaxed);
+        Some(if is_relayed { PathKind::Relayed } else { PathKind::Direct })
     }
 
     pub fn find_lowest_wire_version(&self) -> Option<u32> {
@@ -448,6 +453,7 @@ impl Pool {
         self.established_count += 1;
         let connection = entry.connection.clone();
         connection.is_traversal.store(session.stream.socket.is_traversal(), Ordering::Relaxed);
+        connection.is_relayed.store(session.stream.socket.is_relayed(), Ordering::Relaxed);
         if entry.dial_key.is_some() {
             self.wake_dial_scheduler();
         }

@@ -16,8 +16,8 @@ use std::{
 use bytes::Bytes;
 use dorado_core::{Contact, PeerId};
 use dorado_net::{
-    CallError, Destination, KeyId, Progress, REVOKED_REASON, RequestHandler, TrafficClass,
-    TrafficCounters, Transport,
+    CallError, Destination, KeyId, PathKind, Progress, REVOKED_REASON, RequestHandler,
+    TrafficClass, TrafficCounters, Transport,
 };
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
@@ -255,6 +255,10 @@ impl Transport for SocketTransport {
 
     fn has_relayed(&self, peer: PeerId) -> bool {
         self.shared.nat.clients.lock().has_relayed(peer)
+    }
+
+    fn find_path(&self, peer: PeerId) -> Option<PathKind> {
+        self.shared.pool.lock().find_path(peer)
     }
 
     fn find_invitation(&self, peer: PeerId) -> Option<KeyId> {

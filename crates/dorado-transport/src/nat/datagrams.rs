@@ -21,7 +21,7 @@ use iroh::endpoint::transports::{
 use iroh_base::CustomAddr;
 use tokio::sync::mpsc;
 
-use super::{relay_load::measure_load_percent, routes::Announcement};
+use super::{relay_load::measure_free_rate, routes::Announcement};
 use crate::{
     connection::Connection,
     frame::{CHUNK_BYTES, FrameKind},
@@ -77,9 +77,9 @@ pub(crate) fn forward_datagram(
 ) -> Result<(), ConnectionError> {
     let (target, mut contents) = split_payload(&payload)?;
     if packet_bytes == ANNOUNCEMENT_MARKER {
-        let forwarder_load_percent = measure_load_percent(shared);
+        let forwarder_free_rate = measure_free_rate(shared);
         contents = packing::encode(&Announcement {
-            forwarder_load_percent,
+            forwarder_free_rate,
             ..decode_announcement(&contents)?
         });
     }

@@ -47,7 +47,7 @@ pub(crate) async fn register_once(
     shared: &std::sync::Arc<crate::transport::Shared>,
     relay: dorado_net::Destination,
 ) -> Result<(), dorado_net::CallError> {
-    let request = service::Request::Register { client_limit: u32::MAX, is_renewal: false };
+    let request = service::Request::Register { current_offer: None, is_renewal: false };
     service::call_service::<service::RegisterReply>(shared, relay, &request).await.map(drop)
 }
 

@@ -13,6 +13,7 @@ use tokio::{
 
 use super::{
     reachability::{find_other_listener, record_observed_ip, select_listener},
+    relay_load::{RelayOffer, create_offer},
     service::{RegisterReply, Request, call_service},
 };
 use crate::transport::Shared;
@@ -22,6 +23,8 @@ const MAX_CLIENT_COUNT: usize = 64;
 /// Each failure to register adds this to the delay before the next attempt, up to the warning.
 const RETRY_DELAY_STEP: Duration = Duration::from_millis(100);
 const WARNING_FAILURE_COUNT: u32 = 20;
+/// The other relays that a client asks after it has taken a new one. It asks one at each renewal.
+const INITIAL_COMPARISON_COUNT: usize = 3;
 
 /// The clients of this relay with the end of each registration, and the last peers that were clients
 /// of any relay.
@@ -44,12 +47,12 @@ impl Clients {
     }
 }
 
-/// Makes this peer the relay of `client`, if it has fewer than `client_limit` others.
+/// Makes this peer the relay of `client`, unless `current_offer` is as good as its own.
 pub(super) async fn register_client(
     shared: &Shared,
     client: PeerId,
     observed_ip: IpAddr,
-    client_limit: u32,
+    current_offer: Option<RelayOffer>,
     is_renewal: bool,
 ) -> Result<RegisterReply, String> {
     let interval = shared.options.silence_timeout;
@@ -58,23 +61,28 @@ pub(super) async fn register_client(
         address.ok_or("the peer cannot be dialled, so it cannot be a relay")
     };
     get_address()?;
-    let client_count = {
+    {
         let mut clients = shared.nat.clients.lock();
         clients.0.remove(&client);
         let limit = MAX_CLIENT_COUNT.min(shared.options.max_connection_count / 4);
-        let (limit, client_count) = (limit.min(client_limit as usize), clients.count_clients());
+        let client_count = clients.count_clients();
         if client_count >= limit {
             return Err(format!("the relay is at its limit of {limit} clients"));
         }
+        let offer = create_offer(shared, client_count as u32);
+        if current_offer.is_some_and(|current_offer| !offer.is_better_than(current_offer)) {
+            return Err("the current relay is as good".to_owned());
+        }
         clients.0.insert(client, Instant::now() + interval + interval / 2);
         clients.remember_client(client);
-        client_count as u32
-    };
+    }
     pin_connection(shared, client);
     if is_renewal {
         sleep(interval).await;
     }
-    Ok(RegisterReply { relay_address: get_address()?, observed_ip, client_count })
+    let other_client_count = shared.nat.clients.lock().count_clients().saturating_sub(1);
+    let offer = create_offer(shared, other_client_count as u32);
+    Ok(RegisterReply { relay_address: get_address()?, observed_ip, offer })
 }
 
 /// Keeps the connection between a relay and its client, which has no call between two renewals.
@@ -85,10 +93,10 @@ fn pin_connection(shared: &Shared, peer: PeerId) {
 fn send_registration(
     shared: &Arc<Shared>,
     relay: Contact,
-    client_limit: u32,
+    current_offer: Option<RelayOffer>,
     is_renewal: bool,
 ) -> impl Future<Output = Result<RegisterReply, CallError>> {
-    call_service(shared, relay.into(), &Request::Register { client_limit, is_renewal })
+    call_service(shared, relay.into(), &Request::Register { current_offer, is_renewal })
 }
 
 /// Keeps this peer registered with a relay whenever a probe has found that it needs one.
@@ -144,9 +152,27 @@ pub(super) async fn run_registration(
     }
 }
 
-/// Registers with `relay`, moves to any relay with fewer clients, and returns when that fails.
+/// Asks up to `comparison_count` random relays, and registers with the first that beats `offer`.
+async fn find_better_relay(
+    shared: &Arc<Shared>,
+    relay: Contact,
+    offer: RelayOffer,
+    comparison_count: usize,
+) -> Option<(Contact, RegisterReply)> {
+    let mut others = shared.pool.lock().list_listeners(&[]);
+    others.retain(|other| other.id != relay.id);
+    others.shuffle(&mut rand::rng());
+    for other in others.into_iter().take(comparison_count) {
+        if let Ok(reply) = send_registration(shared, other, Some(offer), false).await {
+            return Some((other, reply));
+        }
+    }
+    None
+}
+
+/// Registers with `relay`, moves to any relay with a better offer, and returns when that fails.
 pub(super) async fn keep_relay(shared: &Arc<Shared>, mut relay: Contact) -> CallError {
-    let mut result = send_registration(shared, relay, u32::MAX, false).await;
+    let mut result = send_registration(shared, relay, None, false).await;
     let mut is_new_relay = true;
     loop {
         let reply = match result {
@@ -158,23 +184,16 @@ pub(super) async fn keep_relay(shared: &Arc<Shared>, mut relay: Contact) -> Call
         shared.pool.lock().own_relay = Some(Contact { address: reply.relay_address, ..relay });
         record_observed_ip(shared, reply.observed_ip);
         shared.nat.update_own_address(|old| !old.is_direct(), Reachability::Relayed, address);
+        let comparison_count = if is_new_relay { INITIAL_COMPARISON_COUNT } else { 1 };
         if std::mem::take(&mut is_new_relay) {
             // The other ends learn their new route from the ping.
             shared.pool.lock().ping_quic_connections();
         }
-        let renewal = send_registration(shared, relay, u32::MAX, true);
-        let find_better_relay = async {
-            let other = select_listener(shared).await;
-            // A move changes this peer's contact everywhere, so a small difference is tolerated.
-            let client_limit = reply.client_count * 3 / 4;
-            if other.id == relay.id || client_limit == 0 {
-                return None;
-            }
-            Some((other, send_registration(shared, other, client_limit, false).await.ok()?))
-        };
+        let renewal = send_registration(shared, relay, None, true);
+        let comparison = find_better_relay(shared, relay, reply.offer, comparison_count);
         let better_relay = tokio::select! {
             renewed = renewal => Err(renewed),
-            Some(better_relay) = find_better_relay => Ok(better_relay),
+            Some(better_relay) = comparison => Ok(better_relay),
         };
         result = match better_relay {
             Ok((other, reply)) => {

@@ -6,10 +6,10 @@
 //! sender's own relay, and their arrival shows that the route works. Without a recent one, packets
 //! go through the receiver's relay. A connection so outlives either relay, however that fails.
 //!
-//! A relay writes its load into each announcement, and the receiver passes that on in its own. So a
-//! sender knows the load of both relays, and moves a share of its connections off the busier one.
+//! A relay writes its free uplink into each announcement, and the receiver passes that on in its own.
+//! So a sender knows that of both relays, and moves connections off its own if that has much less.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, ops::Range, time::Duration};
 
 use dorado_core::PeerId;
 use rustc_hash::FxHashMap;
@@ -22,18 +22,18 @@ const ROUTE_LIFETIME: Duration = Duration::from_secs(60);
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 /// Shorter than the silence timeout, so that a connection leaves a silent relay before it fails.
 const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_millis(1500);
-/// Up to this load, a peer sends everything through its own relay.
-const LIGHT_LOAD_PERCENT: u8 = 50;
-/// The excess of its own relay's load at which a peer sends everything through the receivers'.
-const MAX_EXCESS_PERCENT: u8 = 40;
+/// A connection leaves its sender's relay if the free uplink of that, divided by that of the
+/// receiver's relay, is below a threshold in this range. It is under 1, because all senders of a read
+/// share the receiver's relay.
+const MIN_FREE_RATIOS: Range<f64> = 0.2..0.6;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Announcement {
-    /// The address and the load of the sender's relay.
+    /// The address of the sender's relay, and its free uplink in bytes per second, or 0 if unknown.
     pub relay_address: Option<SocketAddr>,
-    pub relay_load_percent: u8,
-    /// The load of the relay that has passed this announcement on.
-    pub forwarder_load_percent: u8,
+    pub relay_free_rate: u32,
+    /// The free uplink of the relay that has passed this announcement on.
+    pub forwarder_free_rate: u32,
 }
 
 /// What this peer knows about reaching one other.
@@ -46,10 +46,10 @@ pub(super) struct Route {
     pub last_relay: PeerId,
     /// The relay and the time of the other peer's last announcement.
     received_announcement: Option<(PeerId, Instant)>,
-    /// The load of that relay, and of the other peer's.
-    load_percents: [u8; 2],
-    /// The excess load above which this connection moves. It is random, so that few move at a time.
-    tolerated_excess_percent: u8,
+    /// The free uplink of that relay, and of the other peer's.
+    free_rates: [u32; 2],
+    /// This connection's value in `MIN_FREE_RATIOS`. It is random, so that few move at a time.
+    min_free_ratio: f64,
     /// The addresses of the two relays in this peer's last announcement, and its time.
     sent_announcement: Option<([Option<SocketAddr>; 2], Instant)>,
     used_at: Instant,
@@ -59,7 +59,7 @@ impl Route {
     /// Applies an announcement that has arrived through `last_relay`.
     pub fn record_announcement(&mut self, announcement: Announcement) {
         self.relay_address = announcement.relay_address.or(self.relay_address);
-        self.load_percents = [announcement.forwarder_load_percent, announcement.relay_load_percent];
+        self.free_rates = [announcement.forwarder_free_rate, announcement.relay_free_rate];
         self.received_announcement = Some((self.last_relay, Instant::now()));
     }
 
@@ -70,12 +70,12 @@ impl Route {
     }
 
     /// Returns the relay to which the other peer has recently shown a connection, unless the other
-    /// peer's own relay is preferable by its load.
+    /// peer's own relay is preferable by its free uplink.
     pub fn get_preferred_relay(&self) -> Option<PeerId> {
         let (relay, received_at) = self.received_announcement?;
-        let [load, other_load] = self.load_percents;
-        let excess = load.saturating_sub(other_load.max(LIGHT_LOAD_PERCENT));
-        (received_at.elapsed() < ANNOUNCEMENT_LIFETIME && excess <= self.tolerated_excess_percent)
+        let [free_rate, other_free_rate] = self.free_rates.map(f64::from);
+        (received_at.elapsed() < ANNOUNCEMENT_LIFETIME
+            && free_rate >= self.min_free_ratio * other_free_rate)
             .then_some(relay)
     }
 
@@ -92,8 +92,8 @@ impl Route {
             self.sent_announcement = Some((addresses, Instant::now()));
             Announcement {
                 relay_address: own_relay_address,
-                relay_load_percent: self.load_percents[0],
-                forwarder_load_percent: 0,
+                relay_free_rate: self.free_rates[0],
+                forwarder_free_rate: 0,
             }
         })
     }
@@ -128,8 +128,8 @@ impl Routes {
             contact_address: None,
             last_relay: relay,
             received_announcement: None,
-            load_percents: [0; 2],
-            tolerated_excess_percent: rand::random_range(0..MAX_EXCESS_PERCENT),
+            free_rates: [0; 2],
+            min_free_ratio: rand::random_range(MIN_FREE_RATIOS),
             sent_announcement: None,
             used_at: now,
         });
@@ -153,29 +153,28 @@ mod tests {
 
     fn create_announcement(
         port: u16,
-        [forwarder_load_percent, relay_load_percent]: [u8; 2],
+        [forwarder_free_rate, relay_free_rate]: [u32; 2],
     ) -> Announcement {
-        Announcement {
-            relay_address: create_address(port),
-            relay_load_percent,
-            forwarder_load_percent,
-        }
+        Announcement { relay_address: create_address(port), relay_free_rate, forwarder_free_rate }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn connections_leave_a_busy_relay_in_proportion_to_its_excess_load() {
-        for (loads, expected) in
-            [([50, 0], 0..1), ([90, 90], 0..1), ([90, 70], 350..650), ([95, 20], 1000..1001)]
+    async fn connections_leave_a_relay_that_has_much_less_free_uplink() {
+        for (free_rates, expected) in
+            [([50, 0], 0..1), ([70, 100], 0..1), ([40, 100], 350..650), ([19, 100], 1000..1001)]
         {
             let has_moved = |_: &usize| {
                 let mut routes = Routes::default();
                 let route = routes.record_relay(PEER, RELAYS[0]);
-                route.record_announcement(create_announcement(1, loads));
-                assert_eq!(route.take_announcement(None).unwrap().relay_load_percent, loads[0]);
+                route.record_announcement(create_announcement(1, free_rates));
+                assert_eq!(route.take_announcement(None).unwrap().relay_free_rate, free_rates[0]);
                 route.get_preferred_relay().is_none()
             };
             let moved_count = (0..1000).filter(has_moved).count();
-            assert!(expected.contains(&moved_count), "{moved_count} moved at loads {loads:?}");
+            assert!(
+                expected.contains(&moved_count),
+                "{moved_count} moved at free rates {free_rates:?}"
+            );
         }
     }
 

@@ -10,7 +10,7 @@ use dorado_core::{Contact, PeerId, wire};
 use dorado_net::{CallError, Destination, Reachability, TrafficClass};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{dial, reachability, registration};
+use super::{dial, reachability, registration, relay_load::RelayOffer};
 use crate::{
     connection::{Connection, PendingCall},
     frame::FrameKind,
@@ -26,10 +26,10 @@ pub(super) enum Request {
     /// Asks the peer at `dialled_address` to send `nonce` to `port` of the caller's source address.
     /// The response is a [`ProbeReply`].
     Probe { dialled_address: SocketAddr, port: u16, nonce: Nonce },
-    /// Asks a peer to be the caller's relay, if it has fewer than `client_limit` other clients. A
+    /// Asks a peer to be the caller's relay, unless `current_offer` is as good as its own. A
     /// renewal is answered after a silence timeout, so that the connection stays busy and its
     /// failure is noticed. The response is a [`RegisterReply`].
-    Register { client_limit: u32, is_renewal: bool },
+    Register { current_offer: Option<RelayOffer>, is_renewal: bool },
     /// Asks a relay to pass a `Connect` to `target`. The response is a [`ConnectReply`].
     Introduce { target: PeerId, dialler: Dialler },
     /// Tells a peer that `peer` wants a connection. The response is a [`ConnectReply`].
@@ -67,8 +67,7 @@ pub(super) struct ProbeReply {
 pub(super) struct RegisterReply {
     pub relay_address: SocketAddr,
     pub observed_ip: IpAddr,
-    /// The relay's other clients.
-    pub client_count: u32,
+    pub offer: RelayOffer,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -133,8 +132,8 @@ pub(crate) async fn answer_request(
                     .await?,
             )
         }
-        Request::Register { client_limit, is_renewal } => wire::encode(
-            &registration::register_client(&shared, sender, observed_ip, client_limit, is_renewal)
+        Request::Register { current_offer, is_renewal } => wire::encode(
+            &registration::register_client(&shared, sender, observed_ip, current_offer, is_renewal)
                 .await?,
         ),
         Request::Introduce { target, dialler } => {

@@ -15,6 +15,7 @@ mod nat;
 mod pacing;
 mod pool;
 mod quic;
+mod relays;
 mod revocation;
 mod withdrawal;
 

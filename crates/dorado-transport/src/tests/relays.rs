@@ -1,0 +1,50 @@
+//! The choice of relays, and the paths through them.
+
+use dorado_net::PathKind;
+
+use super::*;
+
+async fn start_relay(upload_mbit: u64) -> TestPeer {
+    let upload_bytes_per_second = Some(upload_mbit * 125_000);
+    TestPeer::start_with(TransportOptions {
+        upload_bytes_per_second,
+        ..create_options(LONG_TIMEOUT)
+    })
+    .await
+}
+
+async fn start_client(relay: &TestPeer) -> TestPeer {
+    let client = TestPeer::start().await;
+    crate::nat::start_registration(client.get_shared(), relay.destination);
+    wait_for_relay(&client, relay).await;
+    client
+}
+
+async fn wait_for_relay(client: &TestPeer, relay: &TestPeer) {
+    let expected = Some(relay.destination.address);
+    wait_until("the client has its relay", || client.get_advertised_address() == expected).await;
+}
+
+#[tokio::test]
+async fn only_client_of_a_slow_relay_moves_to_a_fast_one_that_has_more_clients() {
+    let (slow_relay, fast_relay) = (start_relay(5).await, start_relay(20).await);
+    let _others = [start_client(&fast_relay).await, start_client(&fast_relay).await];
+    let client = TestPeer::start().await;
+    client.assert_echo(fast_relay.destination).await;
+    crate::nat::start_registration(client.get_shared(), slow_relay.destination);
+    wait_for_relay(&client, &fast_relay).await;
+}
+
+#[tokio::test]
+async fn path_is_direct_once_a_hole_is_punched() {
+    let relay = start_relay(20).await;
+    let (caller, callee) = (start_client(&relay).await, start_client(&relay).await);
+    let peer = callee.destination.peer.unwrap();
+    assert_eq!(caller.find_path(peer), None);
+    assert_eq!(caller.find_path(relay.destination.peer.unwrap()), Some(PathKind::Direct));
+    let destination = Destination { peer: Some(peer), ..relay.destination };
+    caller.assert_echo(destination).await;
+    wait_until("the path is punched", || caller.get_counters().punched_connection_count == 1).await;
+    caller.assert_echo(destination).await;
+    assert_eq!(caller.find_path(peer), Some(PathKind::Direct));
+}
