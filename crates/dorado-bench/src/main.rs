@@ -26,6 +26,7 @@ mod session;
 mod statistics;
 mod storm_lab;
 mod throughput;
+mod weather;
 mod workload;
 
 use std::{
@@ -119,7 +120,7 @@ fn main() -> Result<ExitCode> {
         match &benchmark {
             Benchmark::MainJob(options) => {
                 let run = |cluster| main_job::run_main_job(options, cluster);
-                run_benchmark(&options.cluster, run, json_file).await
+                run_benchmark(&options.resolve_cluster(), run, json_file).await
             }
             Benchmark::MultiHost(command) => multi_host::run_multi_host(command, json_file).await,
             Benchmark::Health(options) => {

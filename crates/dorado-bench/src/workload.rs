@@ -9,7 +9,7 @@ use dorado_client::{Timestamp, format_reading_key};
 use rand::{Rng, SeedableRng, rngs::Xoshiro256PlusPlus};
 use serde::{Deserialize, Serialize};
 
-use crate::driver::ScanRequest;
+use crate::{driver::ScanRequest, weather};
 
 /// Writes per second and peer at the design load.
 pub const DESIGN_WRITE_RATE: f64 = 0.75;
@@ -30,13 +30,15 @@ pub enum Profile {
     Small,
     /// Readings of 100 KB. A scan reads the newest 20.
     Large,
+    /// As `small`, with 14 fields that vary as weather does. `main-job` appends them by uploads.
+    Weather,
 }
 
 impl Profile {
-    /// Returns the length of each value.
+    /// Returns the length of each value, which is only approximate for `weather`.
     pub fn get_value_bytes(self) -> usize {
         match self {
-            Profile::Small => 250,
+            Profile::Small | Profile::Weather => 250,
             Profile::Large => 100_000,
         }
     }
@@ -44,7 +46,7 @@ impl Profile {
     /// Returns the number of readings that a scan returns before any is appended.
     pub fn get_scan_count(self) -> u32 {
         match self {
-            Profile::Small => 5000,
+            Profile::Small | Profile::Weather => 5000,
             Profile::Large => 20,
         }
     }
@@ -93,15 +95,27 @@ impl Workload {
         self.format_key(reading.station, self.window_start_ms + offset_ms)
     }
 
-    /// Returns the value of `reading`, which is incompressible.
+    /// Returns the value of `reading`, which is incompressible unless it is of `weather`.
     pub fn generate_value(&self, reading: Reading) -> Bytes {
+        if self.profile == Profile::Weather {
+            let seed = self.generate_station_seed(reading.station);
+            return weather::generate_stored_form(seed, reading.index).into();
+        }
         let mut value = vec![0; self.profile.get_value_bytes()];
         self.create_generator(reading).fill_bytes(&mut value);
         value.into()
     }
 
-    /// Returns true if `value` is the value of `reading`. It allocates nothing.
+    /// Returns the fields of `reading` as the parameters of an upload.
+    pub fn generate_upload_form(&self, reading: Reading) -> String {
+        weather::generate_upload_form(self.generate_station_seed(reading.station), reading.index)
+    }
+
+    /// Returns true if `value` is the value of `reading`. It allocates nothing for random values.
     pub fn is_value_of(&self, reading: Reading, value: &[u8]) -> bool {
+        if self.profile == Profile::Weather {
+            return self.generate_value(reading) == value;
+        }
         let (mut generator, mut buffer) = (self.create_generator(reading), [0; 512]);
         value.len() == self.profile.get_value_bytes()
             && value.chunks(buffer.len()).all(|chunk| {
@@ -142,7 +156,7 @@ impl Workload {
     pub fn build_profile_scan(&self, station: u32) -> ScanRequest {
         let full_scan = self.build_full_scan(station);
         match self.profile {
-            Profile::Small => {
+            Profile::Small | Profile::Weather => {
                 ScanRequest { start: self.format_key(station, self.window_start_ms), ..full_scan }
             }
             Profile::Large => {
@@ -152,12 +166,13 @@ impl Workload {
         }
     }
 
-    /// The period is the same in both profiles, and is the one that puts 5,000 readings in 30 days.
+    /// The period is the same in all profiles, and is the one that puts 5,000 readings in 30 days.
     fn get_period_ms(&self) -> i64 {
         SCAN_WINDOW_MS / i64::from(Profile::Small.get_scan_count())
     }
 
-    fn format_station(&self, station: u32) -> String {
+    /// Returns the name of `station`.
+    pub fn format_station(&self, station: u32) -> String {
         format!("{:06x}-{station}", self.run_id >> 40)
     }
 
@@ -165,6 +180,10 @@ impl Workload {
         let timestamp =
             Timestamp::from_millisecond(time_ms).expect("a run ends before the year 9999");
         format_reading_key(&self.format_station(station), timestamp)
+    }
+
+    fn generate_station_seed(&self, station: u32) -> u64 {
+        self.create_generator(Reading { station, index: u32::MAX }).next_u64()
     }
 
     fn create_generator(&self, reading: Reading) -> Xoshiro256PlusPlus {

@@ -70,7 +70,8 @@ struct Deletion {
 #[derive(Default)]
 struct KeyState {
     attempt_count: usize,
-    /// Each version that was seen, with the earliest time. At most `attempt_count` of them.
+    /// Each version that was seen, with the earliest time. At most `attempt_count` of them,
+    /// and the empty one of an acknowledgement that names none.
     confirmations: Vec<(Box<str>, Duration)>,
     deletion: Option<Box<Deletion>>,
 }
@@ -97,7 +98,9 @@ impl KeyState {
     fn confirm_version(&mut self, version: &str, time: Duration) -> bool {
         if let Some((_, earliest)) = self.confirmations.iter_mut().find(|(v, _)| **v == *version) {
             *earliest = time.min(*earliest);
-        } else if self.confirmations.len() < self.attempt_count {
+        } else if version.is_empty()
+            || self.confirmations.iter().filter(|(v, _)| !v.is_empty()).count() < self.attempt_count
+        {
             // Millions of readings have exactly one version, and `push` would allocate for four.
             self.confirmations.reserve_exact(1);
             self.confirmations.push((version.into(), time));

@@ -20,7 +20,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// The reply to a successful write.
 #[derive(Clone, Debug, Serialize)]
 pub struct Acknowledgement {
-    /// For one key, a later version sorts after an earlier one.
+    /// For one key, a later version sorts after an earlier one. It is empty if the reply has none.
     pub version: String,
     /// `None` for a store that has no fragments.
     pub durable_fragments: Option<usize>,

@@ -6,6 +6,7 @@ pub mod generator;
 pub mod plan;
 pub mod readers;
 pub mod stations;
+pub mod uploads;
 
 use anyhow::{Result, ensure};
 

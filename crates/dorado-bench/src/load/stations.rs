@@ -12,6 +12,7 @@ use super::{
     generator::run_open_loop,
     plan::{Plan, Request, RequestKind},
     readers::ReaderPool,
+    uploads::Consoles,
 };
 use crate::{
     checker::DATA_FRAGMENT_COUNT,
@@ -137,6 +138,7 @@ pub struct StationLoad {
     session: Arc<Session>,
     cluster: Arc<Cluster>,
     readers: Option<Arc<ReaderPool>>,
+    consoles: Option<Consoles>,
     /// The session's time from which the plan's times count.
     start: Duration,
     failures: Mutex<Failures>,
@@ -159,6 +161,7 @@ impl StationLoad {
             session: session.clone(),
             cluster: cluster.clone(),
             readers: None,
+            consoles: None,
             start,
             failures: Mutex::default(),
         }
@@ -167,6 +170,11 @@ impl StationLoad {
     /// Returns a load whose scans enter through `readers` whenever one of them is ready.
     pub fn with_readers(self, readers: Option<Arc<ReaderPool>>) -> StationLoad {
         StationLoad { readers, ..self }
+    }
+
+    /// Returns a load whose writes are uploads, if there are `consoles`.
+    pub fn with_consoles(self, consoles: Option<Consoles>) -> StationLoad {
+        StationLoad { consoles, ..self }
     }
 
     /// Sends `requests`, which are in time order, and returns once all of them have ended.
@@ -226,9 +234,14 @@ impl StationLoad {
         is_restarted_reader: bool,
     ) -> (Outcome, Option<ScanDetails>) {
         let attempt = async {
-            match reading {
-                Some(reading) => (self.session.write_reading(&peer.client, reading).await, None),
-                None => self.scan_station(peer, request, is_restarted_reader).await,
+            match (reading, &self.consoles) {
+                (Some(reading), Some(consoles)) => {
+                    (self.session.upload_reading(consoles, peer, reading).await, None)
+                }
+                (Some(reading), None) => {
+                    (self.session.write_reading(&peer.client, reading).await, None)
+                }
+                (None, _) => self.scan_station(peer, request, is_restarted_reader).await,
             }
         };
         // A client is on its peer's machine, so it does not wait for a peer that has gone silent.

@@ -29,6 +29,7 @@ use crate::{
         plan::Plan,
         readers::{ReaderPool, check_node_flags},
         stations::StationLoad,
+        uploads::{Consoles, get_listener_flag},
     },
     log_progress,
     report::{
@@ -96,6 +97,15 @@ pub struct MainJobOptions {
 }
 
 impl MainJobOptions {
+    /// Returns the cluster's options, with the flags that the profile requires.
+    pub fn resolve_cluster(&self) -> ClusterOptions {
+        let mut cluster = self.cluster.clone();
+        if self.profile == Profile::Weather {
+            cluster.node_flags.push(get_listener_flag(&self.cluster));
+        }
+        cluster
+    }
+
     /// Returns the churn flags, with the defaults of the setting.
     fn resolve_churn(&self) -> ChurnOptions {
         let mut churn = self.churn.clone();
@@ -136,6 +146,8 @@ pub async fn run_main_job(
     let schedule = churn.generate_schedule(cluster.get_population(), 0, options.duration, seed)?;
     let peer_count = cluster.list_live_peers().len();
     let workload = Workload::new(options.profile, options.stations.unwrap_or(peer_count as u32));
+    let create_consoles = || Consoles::create(&cluster, &options.cluster, &workload);
+    let consoles = (options.profile == Profile::Weather).then(create_consoles).transpose()?;
     let session = Session::new(workload.clone(), history);
     log_progress(format_args!("preloading {} stations", workload.station_count));
     let concurrency = options.preload_concurrency.into();
@@ -158,7 +170,7 @@ pub async fn run_main_job(
     let mut injector = Injector::new(&cluster, session.clock);
     injector.history = session.history.clone();
     let (replies, churn, timeline, links) = tokio::join!(
-        load.with_readers(readers.clone()).send_requests(requests.clone()),
+        load.with_readers(readers.clone()).with_consoles(consoles).send_requests(requests.clone()),
         injector.run_schedule(&schedule),
         record_timeline(
             &cluster,

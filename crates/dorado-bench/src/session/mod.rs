@@ -15,9 +15,10 @@ use self::foreign_writes::ForeignWrites;
 use crate::{
     checker::Checker,
     clock::{Clock, retry_until_timeout},
+    cluster::Peer,
     driver::{Driver, ScanReply, ScanRequest, WriteReply},
     history::{Event, Exchange, History, encode_index_runs},
-    load::plan::WriteTimes,
+    load::{plan::WriteTimes, uploads::Consoles},
     statistics::MessageGroups,
     workload::{Reading, Workload},
 };
@@ -113,6 +114,21 @@ impl Session {
         let sent_at = self.clock.now();
         let replies = [driver.put_value(key, value).await];
         let replied_at = self.check_writes(driver, &[reading], &replies, sent_at);
+        let [reply] = replies;
+        Outcome { replied_at, failure: reply.err() }
+    }
+
+    /// Sends one upload of `reading`.
+    pub async fn upload_reading(
+        &self,
+        consoles: &Consoles,
+        peer: &Peer,
+        reading: Reading,
+    ) -> Outcome {
+        self.checker.record_attempt(reading);
+        let sent_at = self.clock.now();
+        let replies = [consoles.upload_reading(peer, self.get_workload(), reading).await];
+        let replied_at = self.check_writes(&peer.client, &[reading], &replies, sent_at);
         let [reply] = replies;
         Outcome { replied_at, failure: reply.err() }
     }
