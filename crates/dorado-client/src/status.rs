@@ -112,6 +112,9 @@ pub struct Status {
     /// The lowest wire version that one of its open connections uses, or 0 without a connection.
     #[serde(default)]
     pub lowest_negotiated_wire_version: u64,
+    /// The lower of its uplink's rate and its upload limit, or 0 until it has measured that.
+    #[serde(default)]
+    pub uplink_bytes_per_second: u64,
     /// Peers whose relay it is.
     #[serde(default)]
     pub relay_client_count: u64,

@@ -239,6 +239,7 @@ mod tests {
             position: format!("{index:05}").into(),
             zone: String::new(),
             capacity_bytes: None,
+            uplink_bytes_per_second: None,
             version: 1,
             is_dead: false,
         }

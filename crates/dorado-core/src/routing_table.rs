@@ -28,6 +28,8 @@ pub struct PeerRecord {
     pub zone: String,
     /// Its storage limit.
     pub capacity_bytes: Option<u64>,
+    /// The rate at which it can send, if it knows one: its measured uplink, or else its upload limit.
+    pub uplink_bytes_per_second: Option<u64>,
     /// Raised only by the peer itself, to change its record or to refute its death.
     pub version: u64,
     /// True once the peer has left or another peer has failed to reach it.

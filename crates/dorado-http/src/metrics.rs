@@ -111,7 +111,7 @@ impl Drop for RequestTimer {
 type Sample = (&'static str, &'static str, u64);
 
 #[rustfmt::skip]
-fn list_gauges(status: &Status) -> [Sample; 26] {
+fn list_gauges(status: &Status) -> [Sample; 27] {
     [
         ("ready", "1 if the peer has joined an initialized network", status.ready.into()),
         ("joined", "1 if the peer has reached another, or has none to join", status.joined.into()),
@@ -136,6 +136,7 @@ fn list_gauges(status: &Status) -> [Sample; 26] {
         ("relayed_connections", "Connections through a relay", status.relayed_connection_count),
         ("sockets", "Connections that count against the limit", status.socket_count),
         ("waiting_dials", "Dials that wait for a backoff or a limit", status.waiting_dial_count),
+        ("uplink_bytes_per_second", "The measured uplink, up to the upload limit", status.uplink_bytes_per_second),
         ("relay_clients", "Peers whose relay this one is", status.relay_client_count),
         ("wire_version", "The newest wire version that the peer speaks", status.wire_version),
         ("lowest_negotiated_wire_version", "The lowest wire version of an open connection", status.lowest_negotiated_wire_version),

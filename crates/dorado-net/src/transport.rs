@@ -250,6 +250,8 @@ pub struct TrafficCounters {
     pub punched_connection_count: u64,
     /// Open connections that pass through a relay.
     pub relayed_connection_count: u64,
+    /// The lower of the uplink's rate and the upload limit, once it has been measured.
+    pub uplink_bytes_per_second: Option<u64>,
     /// Peers whose relay this one is.
     pub relay_client_count: u64,
     /// Bytes that this peer has passed between other peers.

@@ -26,6 +26,7 @@ mod tests;
 mod throttle;
 mod tls;
 mod transport;
+mod uplink;
 
 pub use credentials::Credentials;
 pub use dorado_net::TransportOptions;

@@ -129,6 +129,13 @@ impl Pool {
         self.established_count
     }
 
+    /// Returns the connections to other peers that take calls now.
+    pub fn list_established_connections(&self) -> Vec<Arc<Connection>> {
+        let is_established = |id| self.entries.get(&id).is_some_and(|e| e.handshake.is_some());
+        let others = self.by_peer.iter().filter(|(peer, _)| **peer != self.local_peer);
+        others.map(|(_, connection)| connection).filter(|c| is_established(c.id)).cloned().collect()
+    }
+
     pub fn find_invitation(&self, peer: PeerId) -> Option<KeyId> {
         self.entries.get(&self.by_peer.get(&peer)?.id)?.invitation
     }

@@ -37,6 +37,7 @@ use crate::{
     quic::DirectEndpoint,
     silence::SilenceHistory,
     tls::{ConnectionError, Session},
+    uplink::{Uplink, run_uplink_probes},
 };
 
 /// What the tasks of one transport share.
@@ -49,6 +50,8 @@ pub(crate) struct Shared {
     /// Locked before a connection's state, never after.
     pub pool: Mutex<Pool>,
     pub handler: RwLock<Option<Arc<dyn RequestHandler>>>,
+    pub uplink: Uplink,
+    /// Its rate follows `uplink`.
     pub upload_limiter: Option<Arc<RateLimiter>>,
     pub download_limiter: Option<Arc<RateLimiter>>,
     pub upload_pacers: Pacers,
@@ -158,6 +161,7 @@ impl SocketTransport {
             started_at: Instant::now(),
             silence_history: Mutex::new(SilenceHistory::new(options.silence_timeout)),
             handler: RwLock::new(None),
+            uplink: Uplink::default(),
             upload_limiter: options.upload_bytes_per_second.map(RateLimiter::new),
             download_limiter: options.download_bytes_per_second.map(RateLimiter::new),
             upload_pacers: Pacers::new(UPLOAD_TARGET_MS, options.upload_bytes_per_second),
@@ -184,6 +188,9 @@ impl SocketTransport {
             endpoint.start_accepting(&shared);
         }
         shared.spawn_task(run_dial_scheduler(shared.clone(), dial_wakeup));
+        if let Some(limiter) = &shared.upload_limiter {
+            shared.spawn_task(run_uplink_probes(shared.clone(), limiter.clone()));
+        }
         if shared.nat.get_own_address().address.is_none() {
             shared.spawn_task(nat::run_address_discovery(shared.clone()));
         }
@@ -280,6 +287,7 @@ impl Transport for SocketTransport {
             advertised_address: own_address.address,
             punched_connection_count: load(&nat.punched_connection_count),
             relayed_connection_count: load(&nat.relayed_connection_count),
+            uplink_bytes_per_second: self.shared.uplink.get_bytes_per_second(),
             relay_client_count: client_count as u64,
             forwarded_bytes: load(&nat.forwarded_bytes),
             sent_bytes: self.shared.sent_bytes.each_ref().map(load),

@@ -97,7 +97,8 @@ struct PeerLink {
     upload: DirectionUse,
     download: DirectionUse,
     sent_mbit: SentRates,
-    /// These three are counted at the end.
+    /// These four are read at the end.
+    measured_upload_mbit: f64,
     slot_count: u64,
     spare_count: u64,
     relay_client_count: u64,
@@ -106,7 +107,8 @@ struct PeerLink {
 /// The title of a column of the text report, its decimal places and its value.
 type Column = (&'static str, usize, fn(&PeerLink) -> f64);
 
-const COLUMNS: [Column; 16] = [
+const COLUMNS: [Column; 17] = [
+    ("uplink", 1, |peer| peer.measured_upload_mbit),
     ("up %", 0, |peer| peer.upload.utilization_percent),
     ("queue", 0, |peer| peer.upload.mean_queue_ms),
     ("drop %", 1, |peer| peer.upload.drop_percent),
@@ -179,6 +181,7 @@ pub async fn record_links(cluster: &Cluster, duration: Duration) -> Result<LinkR
             upload: measure_direction(0, link.upload_mbit),
             download: measure_direction(1, link.download_mbit),
             sent_mbit: SentRates::measure(first, last, status_duration_s),
+            measured_upload_mbit: last.uplink_bytes_per_second as f64 * 8e-6,
             slot_count: last.range_count,
             spare_count: last.spare_count,
             relay_client_count: last.relay_client_count,

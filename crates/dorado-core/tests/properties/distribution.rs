@@ -20,6 +20,7 @@ fn build_record(rank: usize) -> PeerRecord {
         position: format_position(rank),
         zone: String::new(),
         capacity_bytes: Some(1_000),
+        uplink_bytes_per_second: Some(1_000),
         version: 1,
         is_dead: false,
     }

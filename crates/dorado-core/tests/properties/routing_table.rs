@@ -14,7 +14,15 @@ use crate::strategies::*;
 fn build_record(index: usize, version: u64, is_dead: bool) -> PeerRecord {
     let position = format!("{:03}", (index * 37 + version as usize * 11) % 211).into();
     let (zone, contact) = (String::new(), build_hashed_contact(index));
-    PeerRecord { zone, contact, position, capacity_bytes: None, version, is_dead }
+    PeerRecord {
+        zone,
+        contact,
+        position,
+        capacity_bytes: None,
+        uplink_bytes_per_second: None,
+        version,
+        is_dead,
+    }
 }
 
 fn list_live_peers(table: &RoutingTable) -> Vec<PeerId> {

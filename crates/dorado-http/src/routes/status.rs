@@ -60,6 +60,7 @@ pub fn read_status(node: &Node) -> Status {
             .traffic
             .lowest_negotiated_wire_version
             .map_or(0, u64::from),
+        uplink_bytes_per_second: status.traffic.uplink_bytes_per_second.unwrap_or(0),
         relay_client_count: status.traffic.relay_client_count,
         forwarded_bytes: status.traffic.forwarded_bytes,
         reachability: status.traffic.reachability.to_string(),

@@ -73,8 +73,7 @@ impl Holder {
         if !request.is_merge {
             self.check_client_space(range, byte_count, now)?;
         }
-        let upload_rate =
-            self.config.upload_bytes_per_second.unwrap_or(HOME_UPLOAD_BYTES_PER_SECOND);
+        let upload_rate = self.ring.get_uplink_rate().unwrap_or(HOME_UPLOAD_BYTES_PER_SECOND);
         let duration = Duration::from_secs_f64(byte_count as f64 / upload_rate.max(1) as f64);
         let mut state = self.admission.lock();
         state.copy_end_time =
@@ -116,7 +115,7 @@ impl Holder {
             self.regions.measure_spare_backlog(rectangle, expects_spares, &self.timing);
         // A load moves slots to peers whose spares have confirmed nothing yet, and three such holders
         // would set its rate.
-        let upload_rate = self.config.upload_bytes_per_second.unwrap_or(0);
+        let upload_rate = self.ring.get_uplink_rate().unwrap_or(0);
         let min_limit_bytes = upload_rate as f64 * self.timing.overrun_period.as_secs_f64();
         (backlog_bytes, limit_bytes.max(min_limit_bytes as u64))
     }

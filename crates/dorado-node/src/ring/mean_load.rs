@@ -13,13 +13,27 @@ impl Ring {
         self.membership.lock().weight
     }
 
+    /// Returns the rate at which this peer can send, as its record has it.
+    pub fn get_uplink_rate(&self) -> Option<u64> {
+        self.get_table().get_own_record().uplink_bytes_per_second
+    }
+
     pub(super) fn merge_mean_load(&self, estimate: LoadLevel) {
         let own_level = self.local_store.get_load_level(self.get_weight());
         self.membership.lock().mean_load.merge_estimate(estimate, own_level, self.runtime.now());
     }
 
     pub(super) fn update_weight(&self) {
+        let traffic = self.rpc.get_traffic_counters();
         let mut membership = self.membership.lock();
+        let published = membership.table.get_own_record().uplink_bytes_per_second.unwrap_or(0);
+        // Every change of a record is gossiped, so one under a quarter is left out.
+        if let Some(rate) = traffic.uplink_bytes_per_second
+            && rate.abs_diff(published) > published / 4
+        {
+            let table = &mut membership.table;
+            table.update_own_record(|record| record.uplink_bytes_per_second = Some(rate));
+        }
         membership.weight = membership.table.compute_own_weight();
     }
 }

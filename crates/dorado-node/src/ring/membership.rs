@@ -70,6 +70,7 @@ impl Membership {
             position: saved.position.clone(),
             zone: config.zone.clone(),
             capacity_bytes: config.store.storage_limit_bytes,
+            uplink_bytes_per_second: config.upload_bytes_per_second,
             version: saved.record_version + 1,
             is_dead: false,
         };

@@ -37,7 +37,7 @@ pub(crate) use self::{
     datagrams::{forward_datagram, receive_datagram},
     dial::dial_destination,
     reachability::{PROBE_MARKER, receive_probe, run_address_discovery},
-    service::answer_request,
+    service::{answer_request, send_padding},
 };
 use crate::tls::Session;
 

@@ -43,6 +43,8 @@ pub(super) enum Request {
     /// Asks the caller's relay to connect to a peer, so that it can introduce the two. The response
     /// is `()`.
     Dial(Contact),
+    /// Loads the caller's uplink in order to measure it. The response is `()`.
+    Padding(Bytes),
 }
 
 /// How the peer that wants a connection is reached.
@@ -106,6 +108,15 @@ pub(super) fn call_connection<T: DeserializeOwned>(
     decode_response(submit_request(connection, request))
 }
 
+/// Queues a call with `byte_count` random bytes, which no compression shortens.
+pub(crate) fn send_padding(
+    connection: &Arc<Connection>,
+    byte_count: usize,
+) -> impl Future<Output = Result<(), CallError>> + use<> {
+    let padding = Bytes::from_iter(rand::random_iter().take(byte_count));
+    call_connection(connection, &Request::Padding(padding))
+}
+
 fn submit_request(
     connection: &Arc<Connection>,
     request: &Request,
@@ -155,7 +166,7 @@ pub(crate) async fn answer_request(
         Request::ReadObservation(nonce) => {
             wire::encode(&shared.nat.observations.lock().take_source(nonce))
         }
-        Request::Hello => wire::encode(&()),
+        Request::Hello | Request::Padding(_) => wire::encode(&()),
         Request::Dial(contact) => {
             let call = call_service::<()>(&shared, contact.into(), &Request::Hello);
             call.await.map_err(|error| error.to_string())?;
