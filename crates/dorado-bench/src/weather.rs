@@ -115,10 +115,11 @@ mod tests {
 
     /// The minimums are the bytes per reading that zlib leaves of the same quantity, in the least
     /// compressible month of 2018 at a WH1080 station (mbirth/pywws-data-falkensee, CC BY 4.0).
+    /// That has no `UV` and no `batt1`.
     #[test]
     fn no_field_compresses_better_than_a_real_one() {
         let minimums =
-            [0.59, 1.14, 0.02, 1.07, 0.64, 0.64, 0.31, 0.12, 1.07, 1.07, 0.59, 0.54, 0.67, 0.58];
+            [0.0, 1.14, 0.0, 1.07, 0.64, 0.64, 0.31, 0.12, 1.07, 1.07, 0.59, 0.54, 0.67, 0.58];
         for seed in [1 << 40, 2 << 40, 3 << 40] {
             let readings = Vec::from_iter((0..5000).map(|index| generate_numbers(seed, index)));
             for (column, min_bytes) in minimums.into_iter().enumerate() {

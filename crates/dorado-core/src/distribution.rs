@@ -7,11 +7,15 @@ use crate::{
     Contact, Key, KeyInterval,
     load::Weight,
     ring::{RingEntry, RingPoint},
-    routing_table::RoutingTable,
+    routing_table::{PeerRecord, RoutingTable},
 };
 
 /// The fewest peers in a window: twice the slots of a range.
 const MIN_WINDOW_SIZE: usize = 28;
+/// An uplink is slow below this fraction of the median. Smaller differences are not worth moves.
+const MAX_SLOW_FRACTION: f64 = 0.7;
+/// A relayed byte takes two uplinks and twice the time, and the relay shares its own among its clients.
+const RELAYED_UPLINK_DIVISOR: u64 = 4;
 
 /// Returns the number of peers from which a range's holders are drawn.
 pub fn get_window_size(peer_count: usize) -> usize {
@@ -70,15 +74,33 @@ impl RoutingTable {
             && !is_reached(&mut ring.walk_from(&end))
     }
 
-    /// Returns this peer's weight. A peer without a storage limit counts as the median one.
+    /// Returns this peer's weight by its storage limit. A peer without one counts as the median one.
     pub fn compute_own_weight(&self) -> Weight {
-        let Some(own_bytes) = self.get_own_record().capacity_bytes else {
-            return Weight::default();
-        };
+        self.compare_with_median(|record| record.capacity_bytes)
+            .map_or_else(Weight::default, |(own, median)| Weight::from_capacity(own, median))
+    }
+
+    /// Returns the weight by which this peer takes slots. A slot costs its holder uploads, so a slow
+    /// uplink lowers it. `is_relayed` means that a relay carries most of those uploads.
+    pub fn compute_slot_weight(&self, is_relayed: bool) -> Weight {
+        let rates = self.compare_with_median(|record| record.uplink_bytes_per_second);
+        let (own, median) = rates.unwrap_or((RELAYED_UPLINK_DIVISOR, RELAYED_UPLINK_DIVISOR));
+        let usable = if is_relayed { own / RELAYED_UPLINK_DIVISOR } else { own };
+        match (usable as f64) < MAX_SLOW_FRACTION * median as f64 {
+            true => self.compute_own_weight().min(Weight::from_capacity(usable, median)),
+            false => self.compute_own_weight(),
+        }
+    }
+
+    /// Returns this peer's figure if it has one, and the median of the live peers that have one.
+    fn compare_with_median(
+        &self,
+        get_figure: impl Fn(&PeerRecord) -> Option<u64>,
+    ) -> Option<(u64, u64)> {
+        let own = get_figure(self.get_own_record())?;
         let others = self.list_others().filter(|record| !record.is_dead);
-        let mut capacities: Vec<_> =
-            others.filter_map(|record| record.capacity_bytes).chain([own_bytes]).collect();
-        let median_index = capacities.len() / 2;
-        Weight::from_capacity(own_bytes, *capacities.select_nth_unstable(median_index).1)
+        let mut figures: Vec<_> = others.filter_map(get_figure).chain([own]).collect();
+        let median_index = figures.len() / 2;
+        Some((own, *figures.select_nth_unstable(median_index).1))
     }
 }

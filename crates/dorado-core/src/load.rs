@@ -19,7 +19,7 @@ const HISTORY_LENGTH: usize = 256;
 const MIN_RATE_PERIOD: Duration = Duration::from_secs(1);
 
 /// A peer's capacity, in percent of the median peer's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Weight(u16);
 
 impl Default for Weight {

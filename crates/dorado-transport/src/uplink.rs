@@ -1,7 +1,7 @@
 //! Measures an uplink that is slower than the upload limit, and lowers the limiter to it. The queue
 //! then forms in the peer, where priorities apply, and not in the router.
 //!
-//! A probe sends padding for about 100 ms at twice the estimate, over many connections, so that none
+//! A probe sends padding for about 50 ms at twice the estimate, over many connections, so that none
 //! needs more than a first congestion window. Empty calls on other connections mark its start and its
 //! end. If the later ones take longer, a queue has grown, and the bytes between the two over the time
 //! between their answers are the link's rate. Round trips cancel out. Padding that a socket holds back
@@ -25,12 +25,14 @@ use crate::{connection::Connection, limiter::RateLimiter, nat::send_padding, tra
 const CHUNK_BYTES: usize = 4 << 10;
 /// These fit in the first window of TCP and of QUIC.
 const CHUNKS_PER_CONNECTION: usize = 3;
-const PADDED_CONNECTION_COUNTS: std::ops::RangeInclusive<usize> = 4..=12;
+const PADDED_CONNECTION_COUNTS: std::ops::RangeInclusive<usize> = 5..=12;
 const MARKER_COUNT: usize = 3;
-const TRAIN_DURATION: Duration = Duration::from_millis(100);
-/// The chunks before the first markers. A shaper passes a burst of about this size at any rate.
-const LEADING_CHUNK_COUNT: usize = 4;
-const MIN_CHUNK_COUNT: usize = 2 * LEADING_CHUNK_COUNT;
+/// Dropped padding counts as sent. If a train took as long as the router's buffer, a sample that is too
+/// high would confirm itself.
+const TRAIN_DURATION: Duration = Duration::from_millis(50);
+/// The chunks before the first markers. At twice a shaper's rate, they use up a burst of 16 KB.
+const LEADING_CHUNK_COUNT: usize = 8;
+const MIN_CHUNK_COUNT: usize = 3;
 /// A smaller growth of the delay may be jitter.
 const MIN_QUEUE_SECONDS: f64 = 0.015;
 const MARKER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -146,8 +148,8 @@ impl Probe {
     /// Sends the train at `probe_rate`, which the limiter allows meanwhile.
     async fn run(&self, shared: &Shared, limiter: &RateLimiter, probe_rate: f64) -> Option<Train> {
         let chunk_count = (probe_rate * TRAIN_DURATION.as_secs_f64()) as usize / CHUNK_BYTES;
-        let chunk_count =
-            chunk_count.clamp(MIN_CHUNK_COUNT, CHUNKS_PER_CONNECTION * self.padded.len());
+        let chunk_count = (LEADING_CHUNK_COUNT + chunk_count.max(MIN_CHUNK_COUNT))
+            .min(CHUNKS_PER_CONNECTION * self.padded.len());
         let (usual_rate, start) = (limiter.get_bytes_per_second(), Instant::now());
         limiter.set_bytes_per_second(probe_rate.max(usual_rate));
         let mut first_markers = None;
@@ -224,6 +226,19 @@ mod tests {
         {
             assert_eq!(settle_estimate(estimator, link_rate), Some(expected));
         }
+    }
+
+    #[test]
+    fn overflow_of_a_buffer_of_100_ms_does_not_confirm_a_high_estimate() {
+        let estimator = &mut Estimator { limit: LIMIT, samples: [LIMIT].into() };
+        for _ in 0..MAX_SHORT_INTERVAL_COUNT {
+            let send_seconds = TRAIN_DURATION.as_secs_f64();
+            let byte_count = estimator.get_probe_rate() * send_seconds;
+            let answer_seconds = (byte_count / 625_000.0).min(send_seconds + 0.1);
+            let byte_count = byte_count as u64;
+            estimator.record_train(Train { byte_count, send_seconds, answer_seconds });
+        }
+        assert_eq!(estimator.get_estimate().map(|rate| (rate / 1e3).round()), Some(625.0));
     }
 
     #[test]

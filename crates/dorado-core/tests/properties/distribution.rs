@@ -111,3 +111,25 @@ fn weight_is_the_capacity_over_the_median_and_is_capped() {
         assert_eq!(table.compute_own_weight(), Weight::from_capacity(expected_percent, 100));
     }
 }
+
+#[test]
+fn slow_or_relayed_uplink_lowers_only_the_weight_for_slots() {
+    for (capacity_bytes, uplink_rate, is_relayed, expected_percent) in [
+        (4_000, Some(250), false, 25),
+        (100, Some(250), false, 10),
+        (4_000, Some(800), false, 400),
+        (1_000, Some(5_000), false, 100),
+        (1_000, Some(1_000), true, 25),
+        (1_000, None, true, 25),
+        (1_000, None, false, 100),
+    ] {
+        let mut table = build_table(0, 20, 64);
+        table.update_own_record(|record| {
+            record.capacity_bytes = Some(capacity_bytes);
+            record.uplink_bytes_per_second = uplink_rate;
+        });
+        let expected = Weight::from_capacity(expected_percent, 100);
+        assert_eq!(table.compute_slot_weight(is_relayed), expected);
+        assert_eq!(table.compute_own_weight(), Weight::from_capacity(capacity_bytes, 1_000));
+    }
+}

@@ -145,7 +145,7 @@ impl Holder {
             slot_limit_bytes: compute_slot_limit(capacity_bytes, self.get_spare_ratio()),
             missing_bytes: expected_fragment_bytes.saturating_sub(totals.summary.fragment_bytes)
                 + merge_bytes,
-            share_bytes: (mean_bytes / self.ring.get_weight().normalize(1)) as u64,
+            share_bytes: (mean_bytes / self.ring.get_storage_weight().normalize(1)) as u64,
             max_slot_bytes: estimate_slot_bytes(&largest_range),
         }
     }

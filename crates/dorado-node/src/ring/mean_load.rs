@@ -4,6 +4,9 @@ use dorado_core::load::{LoadLevel, Weight};
 
 use super::Ring;
 
+/// The connections through NATs from which a peer judges whether they can be punched.
+const MIN_TRAVERSAL_COUNT: u64 = 4;
+
 impl Ring {
     pub fn get_mean_load(&self) -> LoadLevel {
         self.membership.lock().mean_load.get_level(self.runtime.now())
@@ -11,6 +14,10 @@ impl Ring {
 
     pub fn get_weight(&self) -> Weight {
         self.membership.lock().weight
+    }
+
+    pub fn get_storage_weight(&self) -> Weight {
+        self.membership.lock().storage_weight
     }
 
     /// Returns the rate at which this peer can send, as its record has it.
@@ -34,6 +41,15 @@ impl Ring {
             let table = &mut membership.table;
             table.update_own_record(|record| record.uplink_bytes_per_second = Some(rate));
         }
-        membership.weight = membership.table.compute_own_weight();
+        let (punched, relayed) =
+            (traffic.punched_connection_count, traffic.relayed_connection_count);
+        // A new path is relayed until it is punched. The gap between the thresholds prevents flapping.
+        if traffic.reachability.is_direct() || punched >= relayed.max(MIN_TRAVERSAL_COUNT / 2) {
+            membership.is_relayed = false;
+        } else if relayed >= MIN_TRAVERSAL_COUNT * punched.max(1) {
+            membership.is_relayed = true;
+        }
+        membership.storage_weight = membership.table.compute_own_weight();
+        membership.weight = membership.table.compute_slot_weight(membership.is_relayed);
     }
 }

@@ -58,6 +58,10 @@ pub struct Membership {
     pub(super) awaits_position: bool,
     pub(super) mean_load: MeanLoad,
     pub(super) weight: Weight,
+    /// The weight for spares, which cost space and hardly any upload.
+    pub(super) storage_weight: Weight,
+    /// True if its paths to peers behind NATs cannot be punched.
+    pub(super) is_relayed: bool,
     /// Lookups without a cached descriptor, by their hops from 1. The last also counts failures.
     pub lookup_hop_counts: [u64; 8],
     saved: SavedState,
@@ -89,6 +93,8 @@ impl Membership {
             awaits_position: false,
             mean_load: MeanLoad::default(),
             weight: Weight::default(),
+            storage_weight: Weight::default(),
+            is_relayed: false,
             lookup_hop_counts: Default::default(),
             saved,
         }

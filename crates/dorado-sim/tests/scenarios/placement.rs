@@ -59,3 +59,39 @@ fn empty_cluster_becomes_balanced_ordered_and_mixed() {
         );
     });
 }
+
+#[test]
+fn peers_with_a_quarter_of_the_uplink_hold_few_slots_but_keep_spares() {
+    let is_slow = |id: dorado_core::PeerId| id.0[0].is_multiple_of(4);
+    let configure_node = build_options(8).configure_node;
+    let options = ClusterOptions {
+        configure_node: Arc::new(move |config| {
+            configure_node(config);
+            let rate = if is_slow(config.contact.id) { 625_000 } else { 2_500_000 };
+            config.upload_bytes_per_second = Some(rate);
+        }),
+        ..build_options(8)
+    };
+    run_script(options, async |cluster| {
+        cluster.start_network(40).await.unwrap();
+        for reading in 0..12 {
+            let build_reading = |station| build_put(cluster, &format!("{station:02}/{reading:02}"));
+            let writes = (0..STATION_COUNT).map(build_reading).collect();
+            assert!(cluster.write_batch(reading, writes).await.unwrap().iter().all(Result::is_ok));
+            cluster.sleep(2 * FAILURE_TIMEOUT).await;
+        }
+        wait_until_stable(cluster).await;
+        let statuses = (0..40).map(|peer| cluster.get_node(peer).unwrap().get_status());
+        let (slow, fast): (Vec<_>, Vec<_>) = statuses.partition(|status| is_slow(status.peer_id));
+        let compute_ratio = |get_count: fn(&dorado_node::NodeStatus) -> u64| {
+            let [slow_mean, fast_mean] = [&slow, &fast].map(|statuses| {
+                statuses.iter().map(get_count).sum::<u64>() as f64 / statuses.len() as f64
+            });
+            slow_mean / fast_mean
+        };
+        let slot_ratio = compute_ratio(|status| status.range_count);
+        assert!(slot_ratio <= 0.5, "slow peers have {slot_ratio} of the slots of the others");
+        let spare_ratio = compute_ratio(|status| status.spare_count);
+        assert!(spare_ratio >= 0.5, "slow peers have {spare_ratio} of the spares of the others");
+    });
+}
