@@ -79,6 +79,15 @@ pub struct Status {
     /// Revoked invitations, peers and credentials that it knows of.
     #[serde(default)]
     pub revocation_count: u64,
+    /// Clients' requests that wait in the work queues.
+    #[serde(default)]
+    pub queued_request_count: u64,
+    /// Clients' requests that those queues have refused.
+    #[serde(default)]
+    pub overloaded_request_count: u64,
+    /// Memory of other peers' writes that are not durable, and of their pages that are not sent.
+    #[serde(default)]
+    pub holder_backlog_bytes: u64,
     /// Disk syncs.
     #[serde(default)]
     pub disk_sync_count: u64,

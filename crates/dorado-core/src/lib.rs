@@ -21,6 +21,7 @@ pub mod key;
 pub mod load;
 pub mod loss;
 pub mod maintenance;
+pub mod overload;
 pub mod packed_block;
 pub mod packed_rows;
 pub mod packing;

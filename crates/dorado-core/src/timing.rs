@@ -40,6 +40,8 @@ define_timing!(timeout =>
     max_answer_age: timeout / 6,
     /// The delay before a fenced holder is asked again. Another holder's redirect usually comes first.
     fenced_retry_delay: timeout / 6,
+    /// The delay before an overloaded holder is asked again.
+    overloaded_retry_delay: timeout / 6,
     /// The shortest time that a poll of all holders waits for the suspected ones.
     min_suspect_wait: timeout / 30,
     /// The longest time that it waits for them.
@@ -157,8 +159,6 @@ define_timing!(timeout =>
     store_keepalive_timeout: timeout * 4,
     /// How long they keep those of a large group without being told.
     large_group_timeout: timeout * 30,
-    /// How long a write counts in the write window, so that a slow one does not block the others.
-    write_window_lease: timeout / 3,
     /// How long a peer offers a signed descriptor. It outlasts the calls that carry the offer.
     offer_duration: timeout * 2,
     /// How often the closing of a loss asks whether the ranges have decided it.

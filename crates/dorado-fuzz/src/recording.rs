@@ -11,6 +11,7 @@ use dorado_core::{
     Contact, Direction, HashInterval, KeyInterval, PeerId, RangeId, Rectangle, WriteId,
     erasure::is_clay_coded,
     loss::ClosedLoss,
+    overload::Priority,
     packing,
     packing::Rows,
     page::{Digest, PageQuery},
@@ -133,10 +134,16 @@ fn build_heavy_load_requests() -> [PeerRequest; 22] {
     [
         ProbeTraffic { reservation: Some((Rectangle::default(), 1)) }.into(),
         FetchInterval { interval: KeyInterval::default(), byte_limit: 4096 }.into(),
-        FetchSegments(vec![Digest(1)]).into(),
+        FetchSegments(vec![Digest(1)], Priority::HIGHEST).into(),
         ConfirmCaching { reader: PeerId::default(), keys: Rectangle::default() }.into(),
         ListFragments(writes.clone()).into(),
-        FetchCachedFragments { writes, fragment_index: 0, holder: Some(holder) }.into(),
+        FetchCachedFragments {
+            writes,
+            fragment_index: 0,
+            holder: Some(holder),
+            priority: Priority::HIGHEST,
+        }
+        .into(),
         CheckPeers { contacts: vec![holder], timeout: std::time::Duration::from_millis(100) }
             .into(),
         ListPageEnds(query).into(),

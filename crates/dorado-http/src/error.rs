@@ -39,7 +39,10 @@ pub enum ErrorCode {
     BodyTooLarge,
     NotInitialized,
     Unavailable,
+    /// The server lacks a connection or memory, and may not have read the body.
     Overloaded,
+    /// A work queue or the holders have refused the request.
+    WorkRefused,
     Backlogged,
     RateLimited,
 }
@@ -80,7 +83,9 @@ impl ErrorCode {
             ErrorCode::RateLimited => (StatusCode::TOO_MANY_REQUESTS, "rate_limited"),
             ErrorCode::NotInitialized => (StatusCode::SERVICE_UNAVAILABLE, "not_initialized"),
             ErrorCode::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, UNAVAILABLE_CODE),
-            ErrorCode::Overloaded => (StatusCode::SERVICE_UNAVAILABLE, "overloaded"),
+            ErrorCode::Overloaded | ErrorCode::WorkRefused => {
+                (StatusCode::SERVICE_UNAVAILABLE, "overloaded")
+            }
             ErrorCode::Backlogged => (StatusCode::SERVICE_UNAVAILABLE, BACKLOGGED_CODE),
         }
     }
@@ -121,6 +126,7 @@ impl From<RequestError> for ApiError {
             }
             RequestError::NotInitialized { .. } => ErrorCode::NotInitialized,
             RequestError::Backlogged => ErrorCode::Backlogged,
+            RequestError::Overloaded(_) => ErrorCode::WorkRefused,
             RequestError::Unavailable(_) => ErrorCode::Unavailable,
         };
         code.with_message(error.to_string())

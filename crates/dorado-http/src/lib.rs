@@ -9,7 +9,6 @@ mod body;
 mod console_request;
 mod dashboard;
 mod error;
-mod load_shedding;
 mod login_attempts;
 mod metrics;
 mod openapi;
@@ -49,7 +48,6 @@ use crate::{
     authentication::{Authenticator, wait_for_revocation},
     body::RequestBody,
     error::ErrorCode,
-    load_shedding::LoadShedder,
     metrics::RequestMetrics,
     request::{ApiRequest, ApiResult},
     request_memory::{Budgets, RequestMemory, wait_for_overload},
@@ -83,13 +81,7 @@ pub async fn serve_api(
     let authenticator = Authenticator::new(access, node)?;
     let metrics = Arc::new(RequestMetrics::new());
     let budgets = Budgets::new(limits);
-    let api = Arc::new(Api {
-        authenticator,
-        metrics,
-        budgets,
-        load_shedder: LoadShedder::new(),
-        upload_statistics,
-    });
+    let api = Arc::new(Api { authenticator, metrics, budgets, upload_statistics });
     let refuse = api.create_handler("unknown", None, move |_, _| {
         std::future::ready(refuse_connection(limits.compute_connection_limits().0))
     });
@@ -103,12 +95,8 @@ struct Api {
     authenticator: Authenticator,
     metrics: Arc<RequestMetrics>,
     budgets: Budgets,
-    load_shedder: Arc<LoadShedder>,
     upload_statistics: Arc<UploadStatistics>,
 }
-
-/// The operations that are served however busy the peer is.
-const UNLIMITED_OPERATIONS: [&str; 5] = ["status", "metrics", "ranges", "admin", "unknown"];
 
 /// The query parameters that a route accepts besides `timeout_ms`, or `None` to ignore the query.
 type ParameterNames = Option<Arc<[String]>>;
@@ -193,28 +181,26 @@ impl Api {
                 ) {
                     Ok(accepted) => accepted,
                     Err(error) => {
-                        return track_response(error.into_response(), timer, None, None, async {});
+                        return track_response(error.into_response(), timer, None, async {});
                     }
                 };
                 let connection = request.head.extensions.remove::<ConnectionAbort>();
                 let connection = connection.expect("the server adds the extension");
                 let revocation = wait_for_revocation(&node, &request);
-                let (mut permit, mut charge) = (None, None);
+                let mut charge = None;
                 let run_handler = async {
-                    if !UNLIMITED_OPERATIONS.contains(&operation) {
-                        permit = Some(api.load_shedder.admit_request()?);
-                    }
                     charge = Some(account.charge_bytes(base_bytes).await);
                     handle(node.clone(), request).await
                 };
                 let result = tokio::select! {
                     biased;
                     error = revocation => Err(error),
+                    error = node.wait_for_scan_refusal() => Err(error.into()),
                     result = run_handler => result,
                     // A write waits for memory only before it starts.
                     error = wait_for_overload(&account, admission_timeout) => Err(error),
                 };
-                track_response(result.into_response(), timer, permit, charge, async move {
+                track_response(result.into_response(), timer, charge, async move {
                     node.wait_until_revoked().await;
                     connection.abort_connection();
                 })

@@ -111,7 +111,7 @@ impl Drop for RequestTimer {
 type Sample = (&'static str, &'static str, u64);
 
 #[rustfmt::skip]
-fn list_gauges(status: &Status) -> [Sample; 27] {
+fn list_gauges(status: &Status) -> [Sample; 29] {
     [
         ("ready", "1 if the peer has joined an initialized network", status.ready.into()),
         ("joined", "1 if the peer has reached another, or has none to join", status.joined.into()),
@@ -131,6 +131,8 @@ fn list_gauges(status: &Status) -> [Sample; 27] {
         ("unreadable_ranges", "Held ranges with keys that cannot be read", status.unreadable_range_count),
         ("restored_ranges", "Held ranges that have not caught up after a restore", status.restored_range_count),
         ("missing_fragments", "Entries without their fragment", status.missing_fragment_count),
+        ("queued_requests", "Clients' requests that wait in the work queues", status.queued_request_count),
+        ("holder_backlog_bytes", "Memory of other peers' writes and pages", status.holder_backlog_bytes),
         ("open_connections", "Open connections to other peers", status.open_connection_count),
         ("punched_connections", "Direct paths through two NATs", status.punched_connection_count),
         ("relayed_connections", "Connections through a relay", status.relayed_connection_count),
@@ -144,13 +146,14 @@ fn list_gauges(status: &Status) -> [Sample; 27] {
 }
 
 #[rustfmt::skip]
-fn list_counters(status: &Status) -> [Sample; 14] {
+fn list_counters(status: &Status) -> [Sample; 15] {
     [
         ("fragments_written", "Fragments stored for clients' writes", status.fragments_written),
         ("fragments_repaired", "Fragments rebuilt or copied", status.fragments_repaired),
         ("reconfigurations", "Proposed descriptors that were decided", status.reconfiguration_count),
         ("lookups", "Descriptor lookups that used the network", status.lookup_count),
         ("disk_syncs", "Disk syncs", status.disk_sync_count),
+        ("overloaded_requests", "Clients' requests that the work queues have refused", status.overloaded_request_count),
         ("dials", "Connections dialled to other peers", status.dial_count),
         ("refused_connections", "Connections refused for lack of room", status.refused_connection_count),
         ("forwarded_bytes", "Bytes passed between other peers", status.forwarded_bytes),

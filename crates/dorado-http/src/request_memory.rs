@@ -15,7 +15,7 @@ use crate::{
 /// The size of the budget of surveys, and of that of admin requests.
 const OPERATOR_BUDGET_BYTES: usize = 48 << 20;
 /// How long a request waits for room. It absorbs a short burst.
-const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+const ADMISSION_TIMEOUT: Duration = Duration::from_millis(400);
 /// The same for the requests of operators' commands.
 const OPERATOR_ADMISSION_TIMEOUT: Duration = Duration::from_secs(60);
 /// The memory of the calls to the holders of one range.
@@ -41,10 +41,10 @@ pub struct RequestMemory {
 impl Budgets {
     pub fn new(limits: ServerLimits) -> Budgets {
         Budgets {
-            bodies: MemoryBudget::new(limits.max_buffered_bytes),
-            reads: MemoryBudget::new(limits.max_read_bytes),
-            surveys: MemoryBudget::new(OPERATOR_BUDGET_BYTES),
-            admin: MemoryBudget::new(OPERATOR_BUDGET_BYTES),
+            bodies: MemoryBudget::new(limits.max_buffered_bytes, limits.max_request_bytes),
+            reads: MemoryBudget::new(limits.max_read_bytes, limits.max_request_bytes),
+            surveys: MemoryBudget::new(OPERATOR_BUDGET_BYTES, 2 * OPERATOR_BUDGET_BYTES),
+            admin: MemoryBudget::new(OPERATOR_BUDGET_BYTES, 2 * OPERATOR_BUDGET_BYTES),
         }
     }
 

@@ -11,17 +11,16 @@ use dorado_node::{MemoryCharge, attach_guard};
 use http_body_util::BodyExt;
 use tokio::task::JoinSet;
 
-use crate::{load_shedding::LoadPermit, metrics::RequestTimer};
+use crate::metrics::RequestTimer;
 
 /// A response up to this length counts as part of its connection.
 const MAX_UNCOUNTED_BYTES: u64 = 16 << 10;
 
-/// Stops `timer` and releases `permit` now, or when a streamed body ends. Until the last byte of a
+/// Stops `timer` now, or when a streamed body ends. Until the last byte of a
 /// long body is sent, it also runs `watchdog`, and keeps `charge` and a charge in the extensions.
 pub fn track_response(
     mut response: Response,
     mut timer: RequestTimer,
-    permit: Option<LoadPermit>,
     charge: Option<MemoryCharge>,
     watchdog: impl Future<Output = ()> + Send + 'static,
 ) -> Response {
@@ -32,7 +31,7 @@ pub fn track_response(
             response.headers_mut().insert(header::CONTENT_LENGTH, length.into());
             None
         }
-        None => Some((timer, permit)),
+        None => Some(timer),
     };
     let mut tasks = JoinSet::new();
     tasks.spawn(watchdog);

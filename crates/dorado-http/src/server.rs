@@ -58,6 +58,9 @@ pub struct ServerLimits {
     pub max_buffered_bytes: usize,
     /// Bytes that all reads hold until their responses are sent. A further read gets 503.
     pub max_read_bytes: usize,
+    /// The most that one request counts for in either. Only a batch of many megabytes, or a scan of the
+    /// largest values, reaches it.
+    pub max_request_bytes: usize,
     /// File descriptors that the rest of the process needs.
     pub reserved_descriptor_count: usize,
     /// This listener's part of the other file descriptors. It may lower the limit on connections.
@@ -79,10 +82,18 @@ pub struct ServerLimits {
 
 impl Default for ServerLimits {
     fn default() -> ServerLimits {
+        ServerLimits::for_memory_limit(dorado_node::DEFAULT_MEMORY_LIMIT_BYTES)
+    }
+}
+
+impl ServerLimits {
+    /// Returns the default limits of a process that may use `memory_limit_bytes` in all.
+    pub fn for_memory_limit(memory_limit_bytes: usize) -> ServerLimits {
         ServerLimits {
             max_connection_count: 4096,
-            max_buffered_bytes: 128 << 20,
-            max_read_bytes: 192 << 20,
+            max_buffered_bytes: memory_limit_bytes / 4,
+            max_read_bytes: memory_limit_bytes / 8 * 3,
+            max_request_bytes: memory_limit_bytes / 32 * 5,
             reserved_descriptor_count: 0,
             descriptor_percentage: API_DESCRIPTOR_PERCENTAGE,
             idle_timeout: IDLE_TIMEOUT,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use dorado_core::{
     Descriptor, Direction, Entry, Key, KeyInterval, MAX_VALUE_BYTES, PeerId, Version,
-    key::KeyError, loss::ClosedLoss, quorum::SLOT_COUNT, row::RegionSummary,
+    key::KeyError, loss::ClosedLoss, overload::Overload, quorum::SLOT_COUNT, row::RegionSummary,
 };
 use dorado_net::{AccessError, TrafficCounters};
 use dorado_storage::StoreError;
@@ -66,6 +66,9 @@ pub enum RequestError {
         /// The time in which it earns the refused bytes, up to one period.
         retry_after_s: u64,
     },
+    /// This peer or the holders have more work than they can finish in time. Nothing was written.
+    #[error("{0}; nothing was written, retry later")]
+    Overloaded(String),
     /// Too few peers answered before the timeout. A write may or may not take effect.
     #[error("{0}")]
     Unavailable(String),
@@ -74,6 +77,12 @@ pub enum RequestError {
 impl From<AccessError> for RequestError {
     fn from(error: AccessError) -> RequestError {
         RequestError::Forbidden(error.to_string())
+    }
+}
+
+impl From<Overload> for RequestError {
+    fn from(overload: Overload) -> RequestError {
+        RequestError::Overloaded(overload.to_string())
     }
 }
 
@@ -162,6 +171,8 @@ pub struct ScanSummary {
     pub expired_before_s: Option<u64>,
     /// If the limit ended the scan, the next `start`, or the next `end` in reverse.
     pub next_key: Option<Key>,
+    /// True if the scan was refused as overloaded. It then has no record, and its interval is missing.
+    pub is_refused: bool,
     /// True if the first range had no cached descriptor.
     pub had_cold_route: bool,
     /// Where the scan's time went.
@@ -247,6 +258,12 @@ pub struct NodeStatus {
     pub lookup_hop_counts: [u64; 8],
     /// Revoked invitations, peers and credentials that this peer knows of.
     pub revocation_count: u64,
+    /// Clients' requests that wait in the work queues.
+    pub queued_request_count: u64,
+    /// Clients' requests that those queues have refused.
+    pub overloaded_request_count: u64,
+    /// Memory of other peers' writes that are not durable, and of their pages that are not sent.
+    pub holder_backlog_bytes: u64,
     /// Disk syncs.
     pub disk_sync_count: u64,
     /// The last error that made this peer reopen its store.

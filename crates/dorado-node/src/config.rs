@@ -10,6 +10,9 @@ use dorado_storage::{File, FileSystem, StoreOptions};
 /// The default of [`NodeConfig::failure_timeout`].
 pub const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The default of [`NodeConfig::memory_limit_bytes`].
+pub const DEFAULT_MEMORY_LIMIT_BYTES: usize = 256_000_000;
+
 /// The first scrub starts after this fraction of [`NodeConfig::scrub_interval`], which most
 /// processes do not outlive.
 pub const FIRST_SCRUB_DELAY_DIVISOR: u32 = 16;
@@ -69,6 +72,10 @@ pub struct NodeConfig {
     pub failure_timeout: Duration,
     /// The upload limit that the transport enforces. Near it, readers are referred to caches.
     pub upload_bytes_per_second: Option<u64>,
+    /// The download limit that the transport enforces. Far below it, more reads run at a time.
+    pub download_bytes_per_second: Option<u64>,
+    /// The memory of the process, of which other peers' requests may use an eighth.
+    pub memory_limit_bytes: usize,
     /// The loads at which a range splits.
     pub hotspot_policy: HotspotPolicy,
     /// Whether this peer keeps spares in its free space.
@@ -97,6 +104,8 @@ impl NodeConfig {
             routing_table_size: 1024,
             failure_timeout: DEFAULT_FAILURE_TIMEOUT,
             upload_bytes_per_second: None,
+            download_bytes_per_second: None,
+            memory_limit_bytes: DEFAULT_MEMORY_LIMIT_BYTES,
             hotspot_policy: HotspotPolicy::for_limits(None, None),
             keeps_spares: true,
             repair_order: RepairOrder::default(),

@@ -9,7 +9,7 @@
 //! | `ring` | Finds peers and descriptors. | The routing table, the known descriptors and the revocations. |
 //! | `quorum` | Calls the holders of one range, with retries and hedging. | None. |
 //! | `holder` | Answers for the ranges that this peer holds. | The store, the regions and their load. |
-//! | `coordinator` | Serves puts, gets and scans for this peer's clients. | The cache, queued writes and verified credentials. |
+//! | `coordinator` | Serves puts, gets and scans for this peer's clients. | The cache, the work queues and verified credentials. |
 //! | `recovery` | Serves an operator's requests: declarations, archives and closures. | The registered archives. |
 //! | `maintenance` | Reconfigures, syncs and repairs the held ranges. It does not use `coordinator`. | One task for each region. |
 //! | `peer` | Builds the components, and routes requests and notifications to them. | None. |
@@ -41,7 +41,8 @@ mod supervisor;
 
 pub use api::*;
 pub use config::{
-    DEFAULT_FAILURE_TIMEOUT, Environment, FIRST_SCRUB_DELAY_DIVISOR, NodeConfig, RepairOrder,
+    DEFAULT_FAILURE_TIMEOUT, DEFAULT_MEMORY_LIMIT_BYTES, Environment, FIRST_SCRUB_DELAY_DIVISOR,
+    NodeConfig, RepairOrder,
 };
 pub use holder::{MoveError, confirm_move};
 pub use memory_budget::{MemoryAccount, MemoryBudget, MemoryCharge, attach_guard};

@@ -19,9 +19,6 @@ use tokio::sync::{Notify, watch};
 
 /// The largest account of a small request.
 const MAX_SMALL_BYTES: usize = 256 << 10;
-/// An account never counts for more, so that an idle peer serves every request. Only a scan of large
-/// values in many partitions, or a batch of long keys, reaches it.
-const MAX_ACCOUNT_BYTES: usize = 80 << 20;
 
 #[derive(Clone, Copy)]
 enum Priority {
@@ -38,6 +35,7 @@ enum Priority {
 #[derive(Default)]
 pub struct MemoryBudget {
     max_bytes: usize,
+    max_account_bytes: usize,
     used_bytes: AtomicUsize,
     release: Notify,
     /// Only the first waiter of each queue is woken by a release.
@@ -46,9 +44,10 @@ pub struct MemoryBudget {
 }
 
 impl MemoryBudget {
-    /// Returns an unused budget of `max_bytes`.
-    pub fn new(max_bytes: usize) -> Arc<MemoryBudget> {
-        Arc::new(MemoryBudget { max_bytes, ..MemoryBudget::default() })
+    /// Returns an unused budget of `max_bytes`. No account counts for more than `max_account_bytes`,
+    /// so that an idle peer serves every request.
+    pub fn new(max_bytes: usize, max_account_bytes: usize) -> Arc<MemoryBudget> {
+        Arc::new(MemoryBudget { max_bytes, max_account_bytes, ..MemoryBudget::default() })
     }
 
     /// Returns the empty account of a new request.
@@ -80,8 +79,8 @@ struct Usage {
 }
 
 impl Usage {
-    fn get_counted_bytes(self) -> usize {
-        self.charged_bytes.max(self.reserved_bytes).min(MAX_ACCOUNT_BYTES)
+    fn get_counted_bytes(self, budget: &MemoryBudget) -> usize {
+        self.charged_bytes.max(self.reserved_bytes).min(budget.max_account_bytes)
     }
 }
 
@@ -146,7 +145,8 @@ impl MemoryAccount {
             charged_bytes: usage.charged_bytes + added.charged_bytes,
             reserved_bytes: usage.reserved_bytes + added.reserved_bytes,
         };
-        let (old_bytes, new_bytes) = (usage.get_counted_bytes(), sum.get_counted_bytes());
+        let (old_bytes, new_bytes) =
+            (usage.get_counted_bytes(&self.budget), sum.get_counted_bytes(&self.budget));
         let priority = priority.unwrap_or(match (old_bytes, new_bytes) {
             (_, ..=MAX_SMALL_BYTES) => Priority::Small,
             (..=MAX_SMALL_BYTES, _) => Priority::Admission,
@@ -209,10 +209,10 @@ impl Drop for MemoryCharge {
     fn drop(&mut self) {
         let MemoryAccount { budget, usage, .. } = &*self.account;
         let mut usage = usage.lock();
-        let old_bytes = usage.get_counted_bytes();
+        let old_bytes = usage.get_counted_bytes(budget);
         usage.charged_bytes -= self.usage.charged_bytes;
         usage.reserved_bytes -= self.usage.reserved_bytes;
-        budget.used_bytes.fetch_sub(old_bytes - usage.get_counted_bytes(), Relaxed);
+        budget.used_bytes.fetch_sub(old_bytes - usage.get_counted_bytes(budget), Relaxed);
         drop(usage);
         budget.release.notify_waiters();
     }
@@ -241,7 +241,7 @@ mod tests {
 
     #[test]
     fn started_and_small_requests_have_room_that_new_large_ones_lack() {
-        let budget = MemoryBudget::new(48 * MIB);
+        let budget = MemoryBudget::new(48 * MIB, usize::MAX);
         let [started, new] = [(); 2].map(|()| budget.create_account());
         let _read_ahead = started.try_charge_read_ahead(12 * MIB).unwrap();
         assert!(started.try_charge_read_ahead(1).is_none());
@@ -254,7 +254,7 @@ mod tests {
 
     #[test]
     fn charge_within_the_reservation_needs_no_room() {
-        let budget = MemoryBudget::new(1000);
+        let budget = MemoryBudget::new(1000, usize::MAX);
         let account = budget.create_account();
         let _reservation = account.reserve_bytes(1000).now_or_never().unwrap();
         drop(account.try_charge_bytes(1000).unwrap());
@@ -263,7 +263,7 @@ mod tests {
 
     #[test]
     fn waiter_continues_when_the_last_clone_of_charged_bytes_is_dropped() {
-        let budget = MemoryBudget::new(1000);
+        let budget = MemoryBudget::new(1000, usize::MAX);
         let bytes = attach_guard(Bytes::new(), budget.create_account().try_charge_bytes(1000));
         let clones = [bytes.clone(), bytes];
         let account = budget.create_account();

@@ -10,8 +10,11 @@ use futures::stream::BoxStream;
 
 use crate::{
     Environment, Location, MemoryAccount, NodeConfig, NodeStatus, RangePage, Record, RequestError,
-    ScanEvent, ScanRequest, WriteBase, WriteReceipt, WriteRequest, coordinator::Authority,
-    peer::Overview, ring::LocalStore, supervisor::Supervisor,
+    ScanEvent, ScanRequest, WriteBase, WriteReceipt, WriteRequest,
+    coordinator::{Authority, ScanAdmission},
+    peer::Overview,
+    ring::LocalStore,
+    supervisor::Supervisor,
 };
 
 /// A running peer. Any peer serves every key.
@@ -25,6 +28,8 @@ pub struct Node {
     authority: Option<Arc<Authority>>,
     pub(crate) is_forced: bool,
     pub(crate) account: Option<Arc<MemoryAccount>>,
+    /// `None` if each scan is a request of its own.
+    scan_admission: Option<Arc<ScanAdmission>>,
 }
 
 impl Node {
@@ -37,6 +42,7 @@ impl Node {
             authority: None,
             is_forced: false,
             account: None,
+            scan_admission: None,
         })
     }
 
@@ -59,10 +65,16 @@ impl Node {
         Node { is_forced, ..self }
     }
 
-    /// Returns a handle whose reads wait for room in `account`, and count there until their records
-    /// are dropped.
+    /// Returns the handle of one request. Its reads wait for room in `account`, and count there until
+    /// their records are dropped. Only its first scan can be refused as overloaded.
     pub fn with_memory_account(self, account: Arc<MemoryAccount>) -> Node {
-        Node { account: Some(account), ..self }
+        Node { account: Some(account), scan_admission: Some(Arc::default()), ..self }
+    }
+
+    /// Completes if the first scan of this handle's request is refused as overloaded.
+    pub async fn wait_for_scan_refusal(&self) -> RequestError {
+        let Some(admission) = &self.scan_admission else { return std::future::pending().await };
+        RequestError::Overloaded(admission.refusal.wait().await.clone())
     }
 
     /// Completes once this peer knows that this handle's credential is revoked.
@@ -135,7 +147,7 @@ impl Node {
                 self.supervisor
                     .get_peer()
                     .coordinator
-                    .admit_and_write_batch(writes, authority, timeout)
+                    .submit_batch(writes, authority, timeout)
                     .await
             }
             Err(error) => vec![Err(error.into()); writes.len()],
@@ -151,7 +163,7 @@ impl Node {
         self.supervisor
             .get_peer()
             .coordinator
-            .admit_and_write_key(write.into(), self.get_authority()?, timeout)
+            .submit_write(write.into(), self.get_authority()?, timeout)
             .await
     }
 
@@ -210,13 +222,23 @@ impl Node {
 
     /// Starts a scan. It reads a bounded amount ahead, and ends when the stream is dropped.
     pub fn scan(&self, request: ScanRequest) -> BoxStream<'static, ScanEvent> {
-        self.supervisor.get_peer().coordinator.start_scan(request, true, self.account.clone())
+        self.start_scan(request, true)
     }
 
     /// Starts a scan that reports a key as missing if its holders have too few fragments, even if a
     /// cache has its value.
     pub fn scan_without_caches(&self, request: ScanRequest) -> BoxStream<'static, ScanEvent> {
-        self.supervisor.get_peer().coordinator.start_scan(request, false, self.account.clone())
+        self.start_scan(request, false)
+    }
+
+    fn start_scan(&self, request: ScanRequest, uses_caches: bool) -> BoxStream<'static, ScanEvent> {
+        let admission = self.scan_admission.clone().unwrap_or_default();
+        self.supervisor.get_peer().coordinator.start_scan(
+            request,
+            uses_caches,
+            self.account.clone(),
+            admission,
+        )
     }
 
     /// Returns the range that owns `key`, and which of its holders have the key's fragments.
@@ -236,6 +258,8 @@ impl Node {
         let [spare_update_bytes, spare_copy_bytes] = peer.maintenance.get_spare_sent_bytes();
         let kept_spare_count = if peer.holder.is_leaving() { 0 } else { totals.spare_count };
         let known_peer_count = peer.ring.get_table().get_ring().len() as u64;
+        let (queued_request_count, overloaded_request_count) =
+            peer.coordinator.work_queues.count_requests();
         NodeStatus {
             peer_id: peer.ring.get_id(),
             has_joined: peer.ring.has_joined(),
@@ -265,6 +289,9 @@ impl Node {
             lookup_count: peer.ring.get_lookup_count(),
             revocation_count: peer.ring.config.revocations.get_count() as u64,
             lookup_hop_counts: peer.ring.get_lookup_hop_counts(),
+            queued_request_count,
+            overloaded_request_count,
+            holder_backlog_bytes: peer.holder.count_backlog_bytes() as u64,
             disk_sync_count: usage.sync_count,
             last_store_failure: self.supervisor.get_last_failure(),
             rollback,

@@ -224,7 +224,7 @@ impl Session {
     }
 
     /// Sends `pending` as one batch, and leaves in it the readings that were not acknowledged.
-    async fn write_pending(
+    pub async fn write_pending(
         &self,
         driver: &impl Driver,
         pending: &Mutex<Vec<Reading>>,

@@ -49,6 +49,8 @@ pub enum Operation {
     Mix,
     /// Appends
     Put,
+    /// Appends of one station in batches of up to 1 MB or 1,024 readings
+    Batch,
 }
 
 /// When requests are sent.
@@ -66,7 +68,7 @@ pub struct Sample {
     pub period: Range<Duration>,
     /// The process through which it entered, unless it was not sent.
     pub endpoint: Option<SocketAddr>,
-    /// `Get`, `Scan` or `Put`.
+    /// Any but `Mix`.
     pub operation: Operation,
     /// The error, or the reason why a scan is incomplete.
     pub failure: Option<String>,
@@ -223,6 +225,7 @@ impl<D: Driver> Generator<D> {
         };
         let Outcome { replied_at, failure } = match operation {
             Operation::Put => self.append_reading(driver).await,
+            Operation::Batch => self.append_batch(driver).await,
             Operation::Mix | Operation::Scan => self.scan_station(driver).await,
             Operation::Get => self.get_reading(driver).await,
         };
@@ -246,6 +249,23 @@ impl<D: Driver> Generator<D> {
             Some(_) => station.failed_readings.lock().push(reading),
         }
         outcome
+    }
+
+    async fn append_batch(&self, driver: &D) -> Outcome {
+        let station_index = rand::rng().sample(&self.write_weights);
+        let station = &self.stations[station_index];
+        let batch_size = self.session.get_batch_size::<D>();
+        let take_reading = |_| {
+            let failed_reading = station.failed_readings.lock().pop();
+            failed_reading
+                .unwrap_or_else(|| self.session.checker.allocate_reading(station_index as u32))
+        };
+        let pending = Mutex::new((0..batch_size).map(take_reading).collect());
+        let failure = self.session.write_pending(driver, &pending, &Mutex::default()).await.err();
+        let failed_readings = pending.into_inner();
+        station.acknowledged_count.fetch_add((batch_size - failed_readings.len()) as u32, Relaxed);
+        station.failed_readings.lock().extend(failed_readings);
+        Outcome { replied_at: self.session.clock.now(), failure }
     }
 
     /// At least `scan_length` acknowledged readings follow the start bound.

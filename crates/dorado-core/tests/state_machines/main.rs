@@ -5,6 +5,7 @@
 mod displaced_readings;
 mod fixture;
 mod hedge;
+mod overload;
 mod peer_health;
 mod planner;
 mod read_quorum;

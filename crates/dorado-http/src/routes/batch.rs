@@ -102,6 +102,9 @@ pub async fn handle_batch(node: Node, mut request: ApiRequest) -> ApiResult {
     let keys: Vec<_> =
         writes.iter().map(|request| (request.write.key.to_string(), request.condition)).collect();
     let outcomes = node.write_batch(writes, request.timeout).await;
+    if let Some(Err(error @ RequestError::Overloaded(_))) = outcomes.first() {
+        return Err(error.clone().into());
+    }
     let results = keys.into_iter().zip(outcomes).map(|((key, condition), outcome)| match outcome {
         Ok(receipt) => BatchResult::Acknowledged {
             key,

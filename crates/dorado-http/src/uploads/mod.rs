@@ -60,6 +60,7 @@ const MAX_CONNECTION_COUNT: usize = 512;
 const LIMITS: ServerLimits = ServerLimits {
     max_connection_count: MAX_CONNECTION_COUNT,
     max_buffered_bytes: MAX_CONNECTION_COUNT * MAX_FORM_BYTES,
+    max_request_bytes: usize::MAX,
     max_read_bytes: 0,
     reserved_descriptor_count: 0,
     descriptor_percentage: 100 - API_DESCRIPTOR_PERCENTAGE,
@@ -88,7 +89,7 @@ pub async fn serve_uploads(
     reserved_descriptor_count: usize,
     statistics: Arc<UploadStatistics>,
 ) {
-    let body_budget = MemoryBudget::new(LIMITS.max_buffered_bytes);
+    let body_budget = MemoryBudget::new(LIMITS.max_buffered_bytes, LIMITS.max_request_bytes);
     let spool = Spool::open(node.clone(), spool_options).await;
     let uploads = Arc::new(Uploads {
         node,

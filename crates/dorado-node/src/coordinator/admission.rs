@@ -4,11 +4,12 @@
 //! has lacked space. Only those writes use it up, so a bulk load does not delay a station on the same
 //! peer. Deletes never wait.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, slice, sync::Arc, time::Duration};
 
 use dorado_core::{
     Descriptor, Direction, Key, MAX_VALUE_BYTES, RangeId, Rectangle,
     admission::Admission,
+    overload::Priority,
     placement::estimate_value_bytes,
     quorum::{SLOT_COUNT, STORE_QUORUM},
 };
@@ -16,7 +17,7 @@ use dorado_net::TrafficClass;
 use dorado_runtime::Instant;
 use futures::{StreamExt, stream::FuturesUnordered};
 
-use super::{Authority, Coordinator};
+use super::{Authority, Coordinator, WorkPermit};
 use crate::{
     RequestError, Write, WriteReceipt, WriteRequest,
     quorum::send_check_request,
@@ -75,14 +76,15 @@ impl Coordinator {
         request: WriteRequest,
         authority: &Arc<Authority>,
         timeout: Duration,
+        permit: WorkPermit,
     ) -> WriteResult {
         let slot_bytes = estimate_slot_growth(&request.write, authority);
         if self.needs_admission(slot_bytes, false) {
             let key = &request.write.key;
             let grant = self.wait_for_grant(key, slot_bytes, slot_bytes, true, timeout);
-            Box::pin(grant).await?;
+            permit.run_throttled(Box::pin(grant)).await?;
         }
-        self.write_key(request, authority, timeout).await
+        self.write_key(request, authority, timeout, Some(permit)).await
     }
 
     /// Runs [`Coordinator::write_batch`] for each part of `writes` that is admitted.
@@ -91,11 +93,14 @@ impl Coordinator {
         writes: Vec<WriteRequest>,
         authority: &Authority,
         timeout: Duration,
+        permit: &WorkPermit,
     ) -> Vec<WriteResult> {
         let sizes = writes.iter().map(|request| estimate_slot_growth(&request.write, authority));
         let slot_bytes = sizes.sum();
         if !self.needs_admission(slot_bytes, writes.len() > 1 && slot_bytes >= BULK_BATCH_BYTES) {
-            return self.write_batch(writes, authority, timeout).await;
+            return self
+                .write_batch(writes, authority, timeout, slice::from_ref(permit), Priority::HIGHEST)
+                .await;
         }
         let mut writes: IndexedWrites = writes.into_iter().enumerate().collect();
         writes.sort_by(|(_, first), (_, second)| first.write.key.cmp(&second.write.key));
@@ -105,7 +110,7 @@ impl Coordinator {
             while steps.len() < MAX_CONCURRENT_RANGES
                 && let Some(group) = groups.pop()
             {
-                steps.push(self.write_admitted_prefix(group, authority, timeout));
+                steps.push(self.write_admitted_prefix(group, authority, timeout, permit));
             }
             let Some((finished, remainder)) = steps.next().await else { break };
             results.extend(finished);
@@ -176,16 +181,17 @@ impl Coordinator {
         mut writes: IndexedWrites,
         authority: &Authority,
         timeout: Duration,
+        permit: &WorkPermit,
     ) -> (IndexedResults, IndexedWrites) {
         let get_size =
             |(_, request): &(usize, WriteRequest)| estimate_slot_growth(&request.write, authority);
         let Some(first_put) = writes.iter().find(|write| get_size(write) > 0) else {
-            return (self.write_indexed(writes, authority, timeout).await, Vec::new());
+            return (self.write_indexed(writes, authority, timeout, permit).await, Vec::new());
         };
         let (key, required_bytes) = (first_put.1.write.key.clone(), get_size(first_put));
         // Without a route, the batch itself goes on searching and reports the failure.
         if self.look_up_descriptor(&key, timeout).await.is_none() {
-            return (self.write_indexed(writes, authority, timeout).await, Vec::new());
+            return (self.write_indexed(writes, authority, timeout, permit).await, Vec::new());
         }
         // A range that refuses writes must not delay the others.
         let mut remainder = self.take_other_ranges(&key, &mut writes);
@@ -194,7 +200,8 @@ impl Coordinator {
             return (Vec::new(), remainder);
         }
         let total_bytes = writes.iter().map(get_size).sum();
-        let grant = self.wait_for_grant(&key, required_bytes, total_bytes, false, timeout).await;
+        let grant = self.wait_for_grant(&key, required_bytes, total_bytes, false, timeout);
+        let grant = permit.run_throttled(grant).await;
         let mut results = Vec::new();
         let mut error = grant.clone().err();
         if let Ok(granted_bytes) = grant {
@@ -207,7 +214,8 @@ impl Coordinator {
                     break;
                 }
             }
-            results = self.write_indexed(writes.drain(..write_count), authority, timeout).await;
+            results =
+                self.write_indexed(writes.drain(..write_count), authority, timeout, permit).await;
             // Each further part for an unavailable range would take another timeout.
             if results.iter().all(|(_, result)| matches!(result, Err(RequestError::Unavailable(_))))
             {
@@ -227,7 +235,7 @@ impl Coordinator {
             is_put || delayed_key.as_ref() == Some(key)
         });
         results.extend(refused.map(|(index, _)| (index, Err(error.clone()))));
-        results.extend(self.write_indexed(writes, authority, timeout).await);
+        results.extend(self.write_indexed(writes, authority, timeout, permit).await);
         (results, remainder)
     }
 
@@ -236,9 +244,22 @@ impl Coordinator {
         writes: impl IntoIterator<Item = (usize, WriteRequest)>,
         authority: &Authority,
         timeout: Duration,
+        permit: &WorkPermit,
     ) -> IndexedResults {
         let (indexes, requests): (Vec<_>, Vec<_>) = writes.into_iter().unzip();
-        indexes.into_iter().zip(self.write_batch(requests, authority, timeout).await).collect()
+        indexes
+            .into_iter()
+            .zip(
+                self.write_batch(
+                    requests,
+                    authority,
+                    timeout,
+                    slice::from_ref(permit),
+                    Priority::HIGHEST,
+                )
+                .await,
+            )
+            .collect()
     }
 
     /// Waits until the range of `key` admits `required_bytes`. Returns the bytes that may be added to

@@ -7,11 +7,14 @@ mod expiry;
 mod range_listing;
 mod read;
 mod scan;
+mod work_queues;
 mod write;
 
 pub use credentials::Authority;
 pub use range_listing::{CONCURRENT_SURVEY_COUNT, survey_holders};
 pub use read::{KeyContent, PageRequest, RecordPage};
+pub use scan::ScanAdmission;
+pub use work_queues::{WorkPermit, WorkQueues};
 
 use std::{sync::Arc, time::Duration};
 
@@ -22,8 +25,8 @@ use parking_lot::Mutex;
 
 use self::{
     admission::AdmissionGate,
-    read::{ForwardingCalls, MAX_UNMEASURED_PAGE_COUNT, PageBudget, ReadCache},
-    write::{FirstRounds, QuotaLeases, WriteQueue, WriteWindow},
+    read::{ForwardingCalls, MAX_UNMEASURED_PAGE_COUNT, ReadCache, ReadStatistics},
+    write::{FirstRounds, QuotaLeases, WriteQueue},
 };
 use crate::{
     Location, NodeConfig, RequestError, holder::Holder, quorum::locate_key, recent_map::RecentMap,
@@ -50,10 +53,10 @@ pub struct Coordinator {
     proof_times: Mutex<RecentMap<(KeyId, Incarnation), Instant>>,
     admission_gate: Mutex<AdmissionGate>,
     write_queue: Mutex<WriteQueue>,
-    write_window: WriteWindow,
+    pub work_queues: Arc<WorkQueues>,
     first_rounds: FirstRounds,
     quota_leases: QuotaLeases,
-    page_budget: PageBudget,
+    read_statistics: ReadStatistics,
     unmeasured_pages: tokio::sync::Semaphore,
     survey_permits: tokio::sync::Semaphore,
     cache: Mutex<ReadCache>,
@@ -67,16 +70,16 @@ impl Coordinator {
             timing: ring.timing.clone(),
             runtime: ring.runtime.clone(),
             cache: Mutex::new(ReadCache::new(ring.config.read_cache_bytes)),
+            work_queues: WorkQueues::new(ring.rpc.clone(), &ring.config, ring.incarnation.0),
             ring,
             holder,
             authorities: Mutex::new(RecentMap::new(AUTHORITY_CAPACITY)),
             proof_times: Mutex::new(RecentMap::new(PROOF_CAPACITY)),
             admission_gate: Mutex::default(),
             write_queue: Mutex::default(),
-            write_window: WriteWindow::default(),
             first_rounds: FirstRounds::default(),
             quota_leases: QuotaLeases::default(),
-            page_budget: PageBudget::default(),
+            read_statistics: ReadStatistics::default(),
             unmeasured_pages: tokio::sync::Semaphore::new(MAX_UNMEASURED_PAGE_COUNT),
             survey_permits: tokio::sync::Semaphore::new(MAX_SURVEY_COUNT),
             forwarding_calls: Mutex::default(),

@@ -24,7 +24,7 @@ const MAX_VISITED_ROWS: usize = 4 * MAX_ROW_COUNT;
 impl Holder {
     /// Returns the requested fragments that this peer has stored, as far as they fit in one message.
     pub fn handle_fetch(&self, request: FetchFragments) -> Result<Vec<FetchedFragment>, Refusal> {
-        let FetchFragments(Rows(writes)) = request;
+        let FetchFragments(Rows(writes), _) = request;
         let mut fragments = Vec::new();
         let mut byte_count = 0;
         self.regions.store.read_rows(writes.iter().map(|(key, _)| &**key), |row_index, row| {

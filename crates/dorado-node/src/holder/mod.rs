@@ -5,6 +5,7 @@
 
 mod admission;
 mod authorization;
+mod backlog;
 mod commit_latency;
 mod disk_monitor;
 mod fragment_verifier;
@@ -34,7 +35,12 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
-use dorado_core::{PeerId, register::PromiseTable, timing::Timing};
+use dorado_core::{
+    PeerId,
+    overload::{HolderBacklog, LagMeter},
+    register::PromiseTable,
+    timing::Timing,
+};
 use dorado_net::{CredentialLimits, KeyId, Scope};
 use dorado_runtime::Runtime;
 use parking_lot::Mutex;
@@ -52,6 +58,8 @@ use crate::{NodeConfig, recent_map::RecentMap, ring::Ring};
 
 /// The pairs of a credential and a coordinator whose proofs are remembered.
 const SCOPE_CAPACITY: usize = 14_000;
+/// Other peers' requests may use one in this many parts of the memory limit.
+const BACKLOG_MEMORY_DIVISOR: usize = 8;
 
 pub struct Holder {
     pub regions: Arc<RegionStore>,
@@ -71,6 +79,8 @@ pub struct Holder {
     admission: Mutex<AdmissionState>,
     /// Signals that bulk writes are about to wait for the updates of the spares.
     pub backlog_signal: Notify,
+    backlog: Arc<Mutex<HolderBacklog>>,
+    lag: Arc<Mutex<LagMeter>>,
     disk_health: Mutex<DiskHealth>,
     commit_latency: CommitLatency,
     /// Starts the next scrub before it is due.
@@ -86,7 +96,13 @@ pub struct Holder {
 
 impl Holder {
     pub fn new(ring: Arc<Ring>, regions: Arc<RegionStore>) -> Holder {
+        let NodeConfig { memory_limit_bytes, upload_bytes_per_second, .. } = *ring.config;
+        let backlog = HolderBacklog::new(
+            memory_limit_bytes / BACKLOG_MEMORY_DIVISOR,
+            upload_bytes_per_second,
+        );
         Holder {
+            backlog: Arc::new(backlog.into()),
             regions,
             config: ring.config.clone(),
             timing: ring.timing.clone(),
@@ -101,6 +117,7 @@ impl Holder {
             space_refusal: Mutex::default(),
             admission: Mutex::default(),
             backlog_signal: Notify::new(),
+            lag: Arc::default(),
             disk_health: Mutex::default(),
             commit_latency: CommitLatency::default(),
             scrub_request: Notify::new(),

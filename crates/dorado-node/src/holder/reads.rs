@@ -17,8 +17,9 @@ use crate::rpc::{
 
 impl Holder {
     pub fn handle_read(&self, range: &RangeId, request: ReadPage) -> Outcome<PageReply> {
-        let ReadPage { query, content, mut cached_writes, minimum_role, reader, known_page } =
-            request;
+        let ReadPage {
+            query, content, mut cached_writes, minimum_role, reader, known_page, ..
+        } = request;
         cached_writes.truncate(MAX_LISTED_WRITES);
         let (requests_caching, mut referral) = self.plan_referral(&query, reader);
         let state = self.regions.state.read();

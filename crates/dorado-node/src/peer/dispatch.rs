@@ -38,6 +38,11 @@ fn serve_now<M: Message>(
 pub async fn dispatch_request(peer: &Peer, sender: PeerId, request: Bytes) -> Bytes {
     let decoded = Request::decode(&request);
     let name = decoded.as_ref().ok().filter(|_| sender != peer.rpc.peer_id).map(Request::get_name);
+    let mut admitted = Default::default();
+    let decoded = decoded.and_then(|decoded| {
+        admitted = peer.holder.admit_request(sender, &decoded, request.len())?;
+        Ok(decoded)
+    });
     let outcome = match decoded {
         Ok(Request::Peer(request)) => {
             if let PeerRequest::Gossip(_) = request {
@@ -60,6 +65,8 @@ pub async fn dispatch_request(peer: &Peer, sender: PeerId, request: Bytes) -> By
         Err(refusal) => Err(refusal),
     };
     drop(request);
+    let outcome = outcome
+        .map(|reply| Reply { value: peer.holder.charge_response(&admitted, reply.value), ..reply });
     let response = match peer.holder.wait_for_commit(outcome).await {
         Ok(response) => response,
         Err(refusal) => wire::encode(&Err::<(), _>(refusal)),

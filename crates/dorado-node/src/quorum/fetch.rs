@@ -149,7 +149,7 @@ async fn fetch_from_source(
     {
         return fetched;
     }
-    let request = Encoded::for_peer(FetchFragments(Rows(writes)));
+    let request = Encoded::for_peer(FetchFragments(Rows(writes), !operation.class.is_background()));
     let progress = Some(operation.progress.clone());
     ring.call_peer(source.holder, &request, operation.class, progress).await.unwrap_or_default()
 }

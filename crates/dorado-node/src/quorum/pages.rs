@@ -4,6 +4,7 @@ use std::{pin::pin, sync::Arc};
 
 use dorado_core::{
     Epoch, SlotSet, WriteId,
+    overload::Priority,
     page::{Digest, Page, PageQuery},
     quorum::SLOT_COUNT,
     read_quorum::{PageAnswer, PagePurpose, ReadAction, ReadOptions, ReadQuorum, ReadRule},
@@ -49,7 +50,7 @@ pub struct QuorumAnswers {
     pub referrals: Vec<(usize, Referral)>,
 }
 
-/// The answers of a round that a newer descriptor has ended. They are no quorum, but their
+/// The answers of a round that a newer descriptor or an overload has ended. They are no quorum, but their
 /// fragments are valid at any epoch.
 pub struct PartialAnswers(pub Box<Answers>);
 
@@ -115,6 +116,9 @@ pub async fn collect_answers(
             Some(ReadAction::RequestPage { slot_index, content, accepts_referral }) => {
                 let reader = accepts_referral.then(|| ring.get_contact());
                 let cached_writes = cached.writes.clone();
+                // The refusal of a second request would waste the answers so far.
+                let priority = round.get_answer_times()[slot_index]
+                    .map_or(operation.priority, |_| Priority::HIGHEST);
                 round.send(
                     slot_index,
                     ReadPage {
@@ -124,6 +128,7 @@ pub async fn collect_answers(
                         minimum_role,
                         reader,
                         known_page,
+                        priority,
                     },
                 );
             }
@@ -155,6 +160,13 @@ pub async fn collect_answers(
                             PageAnswer { role, page, referral },
                             ring.runtime.now(),
                         );
+                    }
+                    Some(Ok(RoundEvent::Failure(_)))
+                        if operation.priority.is_refusable()
+                            && let Some(overload) = round.get_overload() =>
+                    {
+                        operation.set_blocking_reason(overload);
+                        return Err(PartialAnswers(read.into_answers().0.into()));
                     }
                     Some(Ok(RoundEvent::Failure(index))) => read.handle_failure(index),
                     Some(Err(Superseded)) => {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use dorado_core::{
     Descriptor, SlotSet,
+    overload::Priority,
     page::{Page, PageContent, PageQuery},
     region::Role,
 };
@@ -50,6 +51,7 @@ pub fn encode_predecessor_read(descriptor: &Descriptor, query: &PageQuery) -> En
         minimum_role: Role::Unsynced,
         reader: None,
         known_page: None,
+        priority: Priority::HIGHEST,
     };
     Encoded::for_range(descriptor, request)
 }

@@ -30,7 +30,7 @@ pub(super) async fn fetch_segments(
 ) {
     let part_length = digests.len().div_ceil(caches.len().max(1)).max(1);
     let fetch_part = |(cache, part): (Contact, &[_])| {
-        let request = Encoded::for_peer(FetchSegments(part.to_vec()));
+        let request = Encoded::for_peer(FetchSegments(part.to_vec(), operation.priority));
         ring.call_peer(cache, &request, operation.class, Some(operation.progress.clone()))
     };
     let mut calls: FuturesUnordered<_> =
@@ -61,6 +61,7 @@ pub(super) async fn fetch_referred_fragments(
             writes: row_indexes.iter().map(|&index| writes[index].clone()).collect(),
             fragment_index: source.fragment_index as u8,
             holder,
+            priority: operation.priority,
         });
         let call =
             ring.call_peer(peer, &request, operation.class, Some(operation.progress.clone()));

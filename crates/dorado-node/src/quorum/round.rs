@@ -89,6 +89,7 @@ pub struct Round<'a, M: Message> {
     not_synced: SlotSet,
     restored: SlotSet,
     full: SlotSet,
+    overloaded: SlotSet,
     /// The slots that have refused the epoch without naming a newer descriptor.
     fenced: SlotSet,
     /// The slots that have named one.
@@ -133,6 +134,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             not_synced: SlotSet::EMPTY,
             restored: SlotSet::EMPTY,
             full: SlotSet::EMPTY,
+            overloaded: SlotSet::EMPTY,
             fenced: SlotSet::EMPTY,
             superseded: SlotSet::EMPTY,
             has_requested_redirect: false,
@@ -274,6 +276,14 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         let (slots, reason) = &self.forbidden;
         (SLOT_COUNT - slots.len() < self.required_count)
             .then(|| format!("holders say that {reason}"))
+    }
+
+    /// Returns the reason to refuse a client, if the overloaded holders are what prevents a quorum.
+    pub fn get_overload(&self) -> Option<BlockingReason> {
+        let (overloaded, spare_count) =
+            (self.overloaded - self.answered, SLOT_COUNT - self.required_count);
+        (self.failed.len() <= spare_count && (self.failed | overloaded).len() > spare_count)
+            .then(|| BlockingReason::Overload { holder_count: overloaded.len() })
     }
 
     /// Waits for the next answer or first failure. Dropping the future loses no event.
@@ -433,6 +443,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         self.not_synced.remove(index);
         self.restored.remove(index);
         self.full.remove(index);
+        self.overloaded.remove(index);
         match error {
             RpcError::Refused(Refusal::NotSynced) => self.not_synced.insert(index),
             RpcError::Refused(Refusal::Restored) => self.restored.insert(index),
@@ -440,6 +451,10 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             | RpcError::Transport(CallError::Refused(_)) => self.failed.remove(index),
             RpcError::Refused(Refusal::Superseded(_)) => self.superseded.insert(index),
             RpcError::Refused(Refusal::Full) => self.full.insert(index),
+            RpcError::Refused(Refusal::Overloaded) => {
+                self.failed.remove(index);
+                self.overloaded.insert(index);
+            }
             RpcError::Refused(Refusal::Forbidden(reason)) => {
                 self.forbidden.0.insert(index);
                 self.forbidden.1.clone_from(reason);
@@ -457,7 +472,11 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         if is_fenced {
             self.fenced.insert(index);
         }
-        let delay = if is_fenced { self.ring.timing.fenced_retry_delay } else { delay };
+        let delay = match error {
+            RpcError::Refused(Refusal::Fenced) => self.ring.timing.fenced_retry_delay,
+            RpcError::Refused(Refusal::Overloaded) => self.ring.timing.overloaded_retry_delay,
+            _ => delay,
+        };
         let delay = self.ring.runtime.sleep(delay.min(self.ring.timing.max_retry_delay));
         self.failure_counts[index] += 1;
         // The holder is fenced, and would refuse the request again.
@@ -505,6 +524,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             not_synced_count: (self.not_synced - self.answered).len(),
             restored_count: self.get_restored_slots().len(),
             full_count: (self.full - self.answered).len(),
+            overloaded_count: (self.overloaded - self.answered).len(),
         });
     }
 }

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use dorado_core::{
     Direction, HashInterval, Key, KeyInterval, Rectangle, Version, WriteId,
     coverage::{MissingCause, MissingInterval},
+    overload::Priority,
 };
 use dorado_net::Progress;
 use futures::{StreamExt, future::join_all, stream};
@@ -49,10 +50,11 @@ impl Recovery {
                     hashes,
                     progress: Progress::default(),
                     uses_caches: false,
+                    priority: Priority::HIGHEST,
                 };
                 let mut page = self
                     .coordinator
-                    .read_charged_page(&request, account.map(Into::into), true)
+                    .read_charged_page(&request, account.map(Into::into), None)
                     .await;
                 // The other partitions may be waiting for the memory of these values.
                 page.iter_mut().for_each(|page| page.records = Vec::new());

@@ -20,6 +20,7 @@ use dorado_core::{
     hotspot::PeerTraffic,
     load::LoadLevel,
     loss::ClosedLoss,
+    overload::Priority,
     packing::Rows,
     page::{Digest, Page, PageContent, PageQuery},
     paxos::{Ballot, Promise, Proposal},
@@ -71,6 +72,8 @@ pub enum Refusal {
     Forbidden(String),
     #[error("the peer runs an older release, which does not know the request")]
     Unsupported,
+    #[error("the holder is overloaded")]
+    Overloaded,
 }
 
 /// A request whose response is an encoded `Result<Self::Response, Refusal>`.
@@ -500,7 +503,11 @@ pub struct Publish(pub Vec<Arc<Descriptor>>);
 
 /// Asks for stored fragments of any index. A fragment never changes, so any peer may send it.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct FetchFragments(pub Rows<WriteId>);
+pub struct FetchFragments(
+    pub Rows<WriteId>,
+    /// True unless the request is background traffic.
+    pub bool,
+);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FetchedFragment {
@@ -534,11 +541,12 @@ pub struct FetchCachedFragments {
     pub fragment_index: u8,
     /// The holder from which the peer fetches the fragments that it lacks, if it was named to forward them.
     pub holder: Option<Contact>,
+    pub priority: Priority,
 }
 
 /// Asks an earlier reader for the segments with these digests.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct FetchSegments(pub Vec<Digest>);
+pub struct FetchSegments(pub Vec<Digest>, pub Priority);
 
 /// The entries of a segment, each with its value.
 pub type CachedSegment = Rows<(Entry, Bytes)>;
@@ -570,6 +578,7 @@ pub struct StoreFragments {
     pub fragment_index: u8,
     /// The lowest round that the holder may promise.
     pub minimum_round: u32,
+    pub priority: Priority,
     pub rows: Rows<StoredFragment>,
     /// True for the merge of an archive, which may use the space for repair.
     pub is_merge: bool,
@@ -637,6 +646,7 @@ pub struct ReadPage {
     pub reader: Option<Contact>,
     /// The digest of a page of entries that the sender has.
     pub known_page: Option<Digest>,
+    pub priority: Priority,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use std::{fmt, pin::pin, sync::Arc, time::Duration};
 
-use dorado_core::quorum::SLOT_COUNT;
+use dorado_core::{overload::Priority, quorum::SLOT_COUNT};
 use dorado_net::{Progress, REVOKED_REASON, TrafficClass};
 use dorado_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
@@ -21,6 +21,10 @@ pub enum BlockingReason {
     Survey,
     CompetingWrite,
     Revocation,
+    /// So many holders have refused a request as overloaded that it has ended.
+    Overload {
+        holder_count: usize,
+    },
     Quorum {
         /// What the holders were asked to do, in the past tense.
         action: &'static str,
@@ -29,6 +33,7 @@ pub enum BlockingReason {
         not_synced_count: usize,
         restored_count: usize,
         full_count: usize,
+        overloaded_count: usize,
     },
 }
 
@@ -43,6 +48,12 @@ impl fmt::Display for BlockingReason {
                 write!(formatter, "the survey of the holders did not end within the timeout")
             }
             BlockingReason::Revocation => write!(formatter, "{REVOKED_REASON}"),
+            BlockingReason::Overload { holder_count } => {
+                write!(
+                    formatter,
+                    "{holder_count} of the range's {SLOT_COUNT} holders are overloaded"
+                )
+            }
             BlockingReason::CompetingWrite => {
                 write!(formatter, "other writes of its key are in progress")
             }
@@ -53,14 +64,20 @@ impl fmt::Display for BlockingReason {
                 not_synced_count,
                 restored_count,
                 full_count,
+                overloaded_count,
             } => {
-                let unreachable_count =
-                    SLOT_COUNT - answer_count - not_synced_count - restored_count - full_count;
+                let unreachable_count = SLOT_COUNT
+                    - answer_count
+                    - not_synced_count
+                    - restored_count
+                    - full_count
+                    - overloaded_count;
                 let causes = [
                     (unreachable_count, "unreachable"),
                     (not_synced_count, "not synced"),
                     (restored_count, "restored from a copy or without witnesses"),
                     (full_count, "full"),
+                    (overloaded_count, "overloaded"),
                 ];
                 let causes = causes.iter().filter(|(count, _)| *count > 0);
                 let causes: Vec<_> =
@@ -103,6 +120,8 @@ pub struct Operation {
     pub timeout: Duration,
     /// Advances with the chunks of large first attempts, and with finished parts of a batch.
     pub progress: Progress,
+    /// The priority of its reads and of its first store round at overloaded holders.
+    pub priority: Priority,
     blocking_reason: Mutex<BlockingReason>,
     /// True if another peer had refused this one as revoked before the operation began.
     is_revoked: bool,
@@ -117,6 +136,7 @@ impl Operation {
             class,
             timeout,
             progress: Progress::default(),
+            priority: Priority::HIGHEST,
             blocking_reason: Mutex::default(),
             is_revoked: rpc.get_revocation_refusal().is_some(),
             last_progress: Mutex::new((0, rpc.runtime.now())),

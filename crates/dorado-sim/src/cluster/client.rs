@@ -259,7 +259,10 @@ impl Cluster {
             let mut state = self.0.state.lock();
             let write = &mut state.history.writes[index];
             write.acknowledged = result.as_ref().ok().map(|receipt| (returned, receipt.version));
-            write.is_rejected = matches!(result, Err(RequestError::ConditionFailed { .. }));
+            write.is_rejected = matches!(
+                result,
+                Err(RequestError::ConditionFailed { .. } | RequestError::Overloaded(_))
+            );
             let write = write.clone();
             tracing::info!(
                 "#{} write {:?} returned {:?}",

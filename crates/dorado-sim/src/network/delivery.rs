@@ -9,7 +9,7 @@ use bytes::Bytes;
 use dorado_core::PeerId;
 use dorado_net::{CallError, MAX_MESSAGE_BYTES, Progress, TrafficClass};
 
-use super::{Message, Network, State, Verdict};
+use super::{Call, Message, Network, State, Verdict};
 use crate::Process;
 
 const CHUNK_BYTES: usize = 16 << 10;
@@ -157,6 +157,15 @@ impl Network {
         if chunk.envelope.request_peers.is_some() && progress.is_some_and(Progress::is_withdrawn) {
             return state.finish_call(call_id, Err(CallError::Refused("withdrawn".into())));
         }
+        // As in the real transport, a caller cancels a long response that it no longer awaits.
+        let is_abandoned = |call: &Call| call.result_sender.is_canceled();
+        if chunk.envelope.request_peers.is_none()
+            && chunk.offset > 0
+            && class != TrafficClass::Control
+            && state.calls.get(&call_id).is_some_and(is_abandoned)
+        {
+            return state.finish_call(call_id, Err(CallError::Refused("cancelled".into())));
+        }
         let host = &mut state.hosts[source];
         let wire_length = chunk.get_wire_length();
         host.counters.sent_bytes[class.get_counter_index()] += wire_length as u64;
@@ -201,6 +210,8 @@ impl Network {
         }
         state.delivered_message_count += 1;
         (self.executor.get_time_ns(), source, target, &payload).hash(&mut state.delivery_hasher);
+        // The sender counts a message as unsent until it is dropped, so the receiver gets a copy.
+        let payload = Bytes::copy_from_slice(&payload);
         let Some((caller_id, expected_id)) = envelope.request_peers else {
             return state.finish_call(call_id, Ok(payload));
         };

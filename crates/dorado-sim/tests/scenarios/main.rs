@@ -27,6 +27,7 @@ mod holder_search;
 mod hotspots;
 mod interrupted_sync;
 mod listing;
+mod load_shedding;
 mod long_keys;
 mod long_transfers;
 mod loss_evidence;

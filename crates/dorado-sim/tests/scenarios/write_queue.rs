@@ -64,7 +64,7 @@ fn large_puts_wait_for_the_window_but_not_for_stalled_ones() {
         });
         let commit_block =
             block_requests(cluster, |_, request| matches!(request, RangeRequest::CommitEntries(_)));
-        // The window has room for three of these.
+        // The window has room for four of these.
         let large_puts = join_all((0..5).map(|index| {
             let value = Some(cluster.generate_value(600_000));
             cluster.write(writer, Write { key: format!("{KEY}/{index}").into(), value })
@@ -77,6 +77,6 @@ fn large_puts_wait_for_the_window_but_not_for_stalled_ones() {
         assert!(results.iter().all(Result::is_ok), "{results:?}");
         let start_times = start_times.lock();
         let early_count = start_times.iter().filter(|time| **time < FAILURE_TIMEOUT / 4).count();
-        assert_eq!(early_count, 3, "{start_times:?}");
+        assert_eq!(early_count, 4, "{start_times:?}");
     });
 }

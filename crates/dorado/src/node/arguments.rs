@@ -102,9 +102,21 @@ pub struct NodeArguments {
     /// Size of a cache that keeps every value that this peer reads [default: 8MiB, for popular stations only]
     #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
     read_cache: Option<u64>,
+    /// Memory of the process, apart from --read-cache. Requests beyond it are refused
+    #[arg(long, value_name = "SIZE", default_value = "256MB", value_parser = parse_memory_limit)]
+    pub memory_limit: usize,
     /// Worker threads
     #[arg(long, value_name = "N", default_value = "1")]
     pub threads: NonZeroUsize,
+}
+
+fn parse_memory_limit(text: &str) -> Result<usize, String> {
+    /// The largest batch and the largest value would not fit in less.
+    const MIN_BYTES: u64 = 128_000_000;
+    match units::parse_size(text)? {
+        ..MIN_BYTES => Err("a peer needs at least 128MB".into()),
+        byte_count => Ok(byte_count.try_into().unwrap_or(usize::MAX)),
+    }
 }
 
 impl NodeArguments {
@@ -201,9 +213,11 @@ impl NodeArguments {
             config.repair_order = RepairOrder::FirstCome;
         }
         config.upload_bytes_per_second = self.get_limits().upload_bytes_per_second;
+        config.download_bytes_per_second = self.get_limits().download_bytes_per_second;
+        config.memory_limit_bytes = self.memory_limit;
         config.hotspot_policy = HotspotPolicy::for_limits(
             config.upload_bytes_per_second,
-            self.get_limits().download_bytes_per_second,
+            config.download_bytes_per_second,
         );
         config.scrub_interval = self.scrub_interval.unwrap_or(config.scrub_interval);
         config.routing_table_size = self.routing_table_size.unwrap_or(config.routing_table_size);

@@ -89,7 +89,10 @@ pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
     let peer_id = node.get_status().peer_id.to_string();
     let access = ApiAccess { api_token: api_token.clone(), host_names: arguments.api_host.clone() };
     let reserved_descriptor_count = arguments.get_limits().count_required_descriptors();
-    let limits = ServerLimits { reserved_descriptor_count, ..ServerLimits::default() };
+    let limits = ServerLimits {
+        reserved_descriptor_count,
+        ..ServerLimits::for_memory_limit(arguments.memory_limit)
+    };
     let upload_statistics = Arc::new(UploadStatistics::default());
     let server =
         tokio::spawn(serve_api(listener, node.clone(), access, limits, upload_statistics.clone()));

@@ -7,26 +7,33 @@
 mod cache;
 mod decoding;
 mod page;
-mod page_budget;
 mod page_memory;
 mod partial_results;
 mod retry;
 mod sharing;
+mod statistics;
 
 pub use cache::ReadCache;
 pub use page::RecordPage;
-pub use page_budget::PageBudget;
 pub use page_memory::{MAX_UNMEASURED_PAGE_COUNT, PageAccount};
 pub use sharing::ForwardingCalls;
+pub use statistics::ReadStatistics;
 
 use std::{sync::Arc, time::Duration};
 
-use dorado_core::{Direction, HashInterval, Key, KeyInterval, Rectangle};
+use dorado_core::{
+    Direction, HashInterval, Key, KeyInterval, Rectangle,
+    overload::{Priority, WorkClass},
+};
 use dorado_net::{Progress, TrafficClass};
 
 use self::retry::{Retry, RetryBudget};
-use super::Coordinator;
-use crate::{MemoryAccount, Record, RequestError, ScanRequest, quorum::Superseded, rpc::Operation};
+use super::{Coordinator, WorkPermit};
+use crate::{
+    MemoryAccount, Record, RequestError, ScanRequest,
+    quorum::Superseded,
+    rpc::{BlockingReason, Operation},
+};
 
 /// Asks for the first page of a scan, among the keys with `hashes`.
 pub struct PageRequest<'a> {
@@ -36,6 +43,7 @@ pub struct PageRequest<'a> {
     pub progress: Progress,
     /// False to learn whether the holders themselves still have enough fragments.
     pub uses_caches: bool,
+    pub priority: Priority,
 }
 
 /// What a read of one key returns.
@@ -55,20 +63,37 @@ impl Coordinator {
         account: Option<&Arc<MemoryAccount>>,
         timeout: Duration,
     ) -> Result<Option<Record>, RequestError> {
-        let mut page = self.read_key(&key, KeyContent::Value(account), timeout).await?;
+        let (class, hashes) = (WorkClass::Get, HashInterval::ALL);
+        let request = self.read_statistics.create_work_request(class, hashes, Some(timeout));
+        let permit = self.work_queues.admit_request(request).await?;
+        let content = KeyContent::Value(account);
+        let mut page = self.read_key_with_permit(&key, content, timeout, Some(permit)).await?;
+        self.read_statistics.record_page(class, hashes, &page);
         match page.missing.pop() {
             None => Ok(page.records.pop()),
+            Some(missing) if page.is_refused => Err(RequestError::Overloaded(missing.reason)),
             Some(missing) => {
                 Err(RequestError::Unavailable(format!("read failed: {}", missing.reason)))
             }
         }
     }
 
+    /// Reads `key` for an operator, whose requests are never refused as overloaded.
     pub async fn read_key(
         self: &Arc<Self>,
         key: &Key,
         content: KeyContent<'_>,
         timeout: Duration,
+    ) -> Result<RecordPage, RequestError> {
+        self.read_key_with_permit(key, content, timeout, None).await
+    }
+
+    async fn read_key_with_permit(
+        self: &Arc<Self>,
+        key: &Key,
+        content: KeyContent<'_>,
+        timeout: Duration,
+        permit: Option<WorkPermit>,
     ) -> Result<RecordPage, RequestError> {
         key.validate()?;
         self.require_initialized()?;
@@ -84,12 +109,15 @@ impl Coordinator {
             hashes: HashInterval::from_key(key),
             progress: Progress::default(),
             uses_caches: !matches!(content, KeyContent::StoredValue),
+            priority: permit
+                .as_ref()
+                .map_or(Priority::HIGHEST, |_| self.work_queues.choose_priority()),
         };
         let account = match content {
             KeyContent::Value(account) => account.map(PageAccount::from),
             _ => None,
         };
-        let page = self.read_charged_page(&request, account, false).await;
+        let page = self.read_charged_page(&request, account, permit).await;
         Ok(page.expect("the hash of one key is in one partition"))
     }
 
@@ -100,6 +128,9 @@ impl Coordinator {
             Rectangle { interval: request.scan.interval.clone(), hashes: request.hashes };
         let mut operation = Operation::new(&self.ring.rpc, TrafficClass::Foreground, timeout);
         operation.progress = request.progress.clone();
+        operation.priority = request.priority;
+        let is_refused =
+            || matches!(operation.get_blocking_reason(), BlockingReason::Overload { .. });
         let mut last_page = None;
         let read_with_retries = async {
             let mut budget = RetryBudget::new(self.runtime.now(), timeout);
@@ -122,6 +153,7 @@ impl Coordinator {
                             self.runtime.now(),
                         )
                     }
+                    Err(Superseded) if is_refused() => return Some(()),
                     Err(Superseded) => budget.handle_epoch_change(),
                 };
                 match retry {
@@ -134,6 +166,11 @@ impl Coordinator {
         };
         let blocking_reason =
             operation.run(read_with_retries).await.transpose()?.err().unwrap_or_default();
+        if is_refused() {
+            let page =
+                RecordPage::from_failure(rectangle.interval, operation.get_blocking_reason());
+            return Some(RecordPage { is_refused: true, ..page });
+        }
         Some(last_page.unwrap_or_else(|| {
             let interval = self.ring.get_directory().find_leading_part(&rectangle, direction);
             RecordPage::from_failure(interval, blocking_reason)

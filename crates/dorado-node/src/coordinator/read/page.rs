@@ -50,6 +50,8 @@ pub struct RecordPage {
     pub closed_losses: Vec<ClosedLoss>,
     /// The highest cutoff of the keys in `visited`, if any of them may have expired.
     pub expired_before_s: Option<u64>,
+    /// True if overloaded holders have refused the read. All of `visited` is then missing.
+    pub is_refused: bool,
 }
 
 impl RecordPage {
@@ -63,6 +65,7 @@ impl RecordPage {
             provisional_keys: Vec::new(),
             closed_losses: Vec::new(),
             expired_before_s: None,
+            is_refused: false,
         }
     }
 
@@ -113,7 +116,7 @@ impl Coordinator {
                 *partial = partial.take().or_else(|| PartialResults::from_answers(answers, &query));
                 Superseded
             })?;
-        self.page_budget.record_quorum_time(self.runtime.now() - start);
+        self.read_statistics.record_quorum_time(self.runtime.now() - start);
 
         // 2. Each key has its highest version among them, and only a value with the hash of that version.
         let merged = answers.merge_pages(quorum, &query.interval, query.direction);
@@ -200,6 +203,7 @@ impl Coordinator {
             missing,
             unavailable,
             closed_losses: descriptor.closed_losses.clone(),
+            is_refused: false,
         })
     }
 
@@ -232,11 +236,11 @@ impl Coordinator {
         miss_counts: &[u32; SLOT_COUNT],
         operation: &Operation,
     ) -> PageOptions {
-        let is_network_bound = self.page_budget.is_network_bound();
+        let is_network_bound = self.read_statistics.is_network_bound();
         // Later pages are bound by this peer's downlink, which a spare answer would waste.
         let is_first_page = operation.progress.get_chunk_count() == 0;
         let is_scan = query.interval.end != Some(query.interval.start.get_successor());
-        let is_parity_cheap = is_network_bound || self.page_budget.has_small_values();
+        let is_parity_cheap = is_network_bound || self.read_statistics.has_small_values();
         let avoids_parity = !(query.reads_values && is_scan && is_parity_cheap);
         // An often overwritten key is decoded only from 10 holders that all receive its writes.
         let get_cost =

@@ -11,7 +11,8 @@ use tokio::sync::watch;
 
 use super::{PageRequest, RecordPage, page::compute_byte_limit};
 use crate::{
-    MemoryAccount, MemoryCharge, Record, ScanRequest, attach_guard, coordinator::Coordinator,
+    MemoryAccount, MemoryCharge, Record, ScanRequest, attach_guard,
+    coordinator::{Coordinator, WorkPermit},
 };
 
 /// The pages of unknown size that are read at a time.
@@ -33,16 +34,23 @@ impl<'a> From<&'a Arc<MemoryAccount>> for PageAccount<'a> {
 
 impl PageAccount<'_> {
     /// A page that is read ahead never waits for room, because its consumer may need that room first.
-    async fn charge_bytes(self, byte_count: usize, direction: Direction) -> MemoryCharge {
+    /// It waits for that consumer instead, and gives up `work_permit`, which the consumer may need too.
+    async fn charge_bytes(
+        self,
+        byte_count: usize,
+        direction: Direction,
+        work_permit: &mut Option<WorkPermit>,
+    ) -> MemoryCharge {
         if let Some((unconsumed, unsent)) = self.position {
             let is_needed = |unconsumed: &KeyInterval| {
                 unconsumed.extend(unsent).get_first_bound(direction)
                     == unsent.get_first_bound(direction)
             };
-            if !is_needed(&unconsumed.borrow())
-                && let Some(charge) = self.account.try_charge_read_ahead(byte_count)
-            {
-                return charge;
+            if !is_needed(&unconsumed.borrow()) {
+                match self.account.try_charge_read_ahead(byte_count) {
+                    Some(charge) => return charge,
+                    None => *work_permit = None,
+                }
             }
             drop(unconsumed.clone().wait_for(is_needed).await);
         }
@@ -78,30 +86,28 @@ impl Coordinator {
         (record_count * record_bytes).min(page_bytes + record_bytes)
     }
 
-    /// Reads the page of `request`, and charges it to `account` if there is one. With `is_scan`, the
-    /// read also waits for the page budget.
+    /// Reads the page of `request`, and charges it to `account` if there is one.
     pub async fn read_charged_page(
         self: &Arc<Self>,
         request: &PageRequest<'_>,
         account: Option<PageAccount<'_>>,
-        is_scan: bool,
+        mut work_permit: Option<WorkPermit>,
     ) -> Option<RecordPage> {
         let ScanRequest { direction, limit, keys_only, .. } = *request.scan;
         let read_page = |keys_only| async move {
             let scan = &ScanRequest { keys_only, ..request.scan.clone() };
             let request = PageRequest { scan, progress: request.progress.clone(), ..*request };
-            match is_scan {
-                true => self.read_page_within_budget(&request).await,
-                false => self.read_page(&request).await,
-            }
+            self.read_page(&request).await
         };
+        work_permit.iter().for_each(|permit| permit.watch_progress(&request.progress));
         let Some(account) = account else { return read_page(keys_only).await };
         let permit = (!keys_only).then(|| self.unmeasured_pages.try_acquire().ok()).flatten();
         let (mut charges, mut charged_bytes) = (Vec::new(), 0);
         if permit.is_none() {
             let byte_limit = compute_byte_limit(request.hashes);
             let listing_bytes = self.compute_listing_bytes(limit, byte_limit);
-            let listing_charge = account.charge_bytes(listing_bytes, direction).await;
+            let listing_charge =
+                account.charge_bytes(listing_bytes, direction, &mut work_permit).await;
             let mut listing = read_page(true).await?;
             if keys_only || listing.records.is_empty() {
                 return Some(attach_charges(listing, vec![listing_charge]));
@@ -114,12 +120,12 @@ impl Coordinator {
             });
             charged_bytes = account.measure_records(&listing.records);
             drop((listing, listing_charge));
-            charges.push(account.charge_bytes(charged_bytes, direction).await);
+            charges.push(account.charge_bytes(charged_bytes, direction, &mut work_permit).await);
         }
         let page = read_page(false).await?;
         // Values may have grown since they were listed.
         let added_bytes = account.measure_records(&page.records).saturating_sub(charged_bytes);
-        charges.push(account.charge_bytes(added_bytes, direction).await);
+        charges.push(account.charge_bytes(added_bytes, direction, &mut work_permit).await);
         Some(attach_charges(page, charges))
     }
 }

@@ -122,7 +122,7 @@ impl Coordinator {
         if calls.contains_key(&(write_id, index)) || calls.len() == MAX_FORWARDED_COUNT {
             return calls.get(&(write_id, index)).cloned();
         }
-        let request = Encoded::for_peer(FetchFragments(Rows(vec![(key.clone(), write_id)])));
+        let request = Encoded::for_peer(FetchFragments(Rows(vec![(key.clone(), write_id)]), true));
         let call = self.ring.call_peer(holder, &request, TrafficClass::Foreground, None);
         let coordinator = self.clone();
         let key = key.clone();

@@ -9,7 +9,10 @@
 //! them. So after its first failure the scan reads like one without a limit, and the consumer ends it.
 
 mod page_ends;
+mod permits;
 mod read_ahead;
+
+pub use permits::ScanAdmission;
 
 use std::{
     collections::VecDeque,
@@ -25,6 +28,7 @@ use dorado_core::{
     Direction, HashInterval, Key, KeyInterval, Rectangle,
     coverage::{Coverage, MissingInterval},
     loss::{ClosedLoss, unite_losses},
+    overload::Priority,
     page::PAGE_BYTES,
     partition_merge::{PartitionMerge, ScanPage, ScanRecord},
     quorum::{READ_QUORUM, SLOT_COUNT},
@@ -45,6 +49,7 @@ use tokio::sync::{
 
 use self::{
     page_ends::divide_interval,
+    permits::ScanPermits,
     read_ahead::{MAX_READ_AHEAD_RANGE_COUNT, ReadAhead},
 };
 use super::{
@@ -99,6 +104,8 @@ struct Scan {
     /// True once any page has had a failure.
     has_failure: AtomicBool,
     window: ReadAhead,
+    permits: ScanPermits,
+    admission: Arc<ScanAdmission>,
     deletions: Arc<Mutex<Deletions>>,
     trace: Arc<Trace>,
 }
@@ -145,6 +152,9 @@ impl Scan {
         parts: &Sender<(Receiver<RecordPage>, OwnedSemaphorePermit)>,
     ) {
         let ScanRequest { direction, mut limit, .. } = self.request;
+        if !self.admit_scan().await {
+            return;
+        }
         if let Some(account) = &self.account {
             let page_bytes = self.coordinator.compute_listing_bytes(limit, PAGE_BYTES);
             drop(self.reservation.set(account.reserve_bytes(page_bytes).await));
@@ -389,6 +399,7 @@ impl Scan {
         progress: Progress,
     ) -> (HashInterval, Option<RecordPage>) {
         let timeout = self.choose_timeout(&unread).await;
+        let permit = self.acquire_page_permit(unread.hashes, &progress).await;
         let request =
             ScanRequest { interval: unread.interval, limit, keys_only, timeout, ..self.request };
         let request = PageRequest {
@@ -396,11 +407,24 @@ impl Scan {
             hashes: unread.hashes,
             progress,
             uses_caches: self.uses_caches,
+            priority: self.choose_priority(unsent),
         };
         let position = Some((&self.unconsumed, unsent));
         let account = self.account.as_ref().map(|account| PageAccount { account, position });
-        let page = self.coordinator.read_charged_page(&request, account, true).await;
+        let page = self.coordinator.read_charged_page(&request, account, Some(permit)).await;
         if let Some(page) = &page {
+            if page.is_refused {
+                drop(self.admission.refusal.set(page.missing[0].reason.clone()));
+                // The consumer ends the scan, which cancels this task.
+                future::pending::<()>().await;
+            }
+            if keys_only == self.request.keys_only {
+                self.coordinator.read_statistics.record_page(
+                    self.permits.class,
+                    unread.hashes,
+                    page,
+                );
+            }
             self.record_deletions(page);
             self.has_failure.fetch_or(page.has_failure(), Ordering::Relaxed);
             self.window.record_page(page.has_failure());
@@ -429,6 +453,7 @@ struct Deletions {
 struct Consumer {
     request: ScanRequest,
     pages: BoxStream<'static, RecordPage>,
+    admission: Arc<ScanAdmission>,
     runtime: Arc<dyn Runtime>,
     account: Option<Arc<MemoryAccount>>,
     coverage: Coverage,
@@ -470,10 +495,24 @@ impl Consumer {
         Some(create_failure(remainder, reason))
     }
 
+    /// Returns the first page. If the scan is refused, that is a failure of its whole interval.
+    async fn receive_first_page(&mut self) -> Option<RecordPage> {
+        let reason = match select(pin!(self.admission.refusal.wait()), self.pages.next()).await {
+            Either::Left((reason, _)) => reason,
+            // A refused scan also ends its pages.
+            Either::Right((None, _)) => self.admission.refusal.get()?,
+            Either::Right((page, _)) => return page,
+        };
+        self.pages = stream::empty().boxed();
+        self.summary.is_refused = true;
+        Some(create_failure(self.request.interval.clone(), reason))
+    }
+
     async fn receive_page(&mut self) -> Option<RecordPage> {
         let page = match self.remainder.take() {
             Some(remainder) => self.receive_further_page(remainder).await?,
-            None => self.pages.next().await?,
+            None if self.summary.is_refused => return None,
+            None => self.receive_first_page().await?,
         };
         self.remainder = self.request.interval.get_remainder(&page.visited, self.request.direction);
         Some(page)
@@ -520,7 +559,12 @@ impl Coordinator {
         request: ScanRequest,
         uses_caches: bool,
         account: Option<Arc<MemoryAccount>>,
+        admission: Arc<ScanAdmission>,
     ) -> BoxStream<'static, ScanEvent> {
+        let (admission, priority) = match admission.claim_first_scan() {
+            true => (admission, self.work_queues.choose_priority()),
+            false => (Arc::default(), Priority::HIGHEST),
+        };
         let ScanRequest { interval, direction, .. } = &request;
         let summary = ScanSummary {
             had_cold_route: self
@@ -547,6 +591,8 @@ impl Coordinator {
             has_timed_out: false.into(),
             has_failure: false.into(),
             window: ReadAhead::default(),
+            permits: ScanPermits::new(&request, priority),
+            admission: admission.clone(),
             deletions: Arc::default(),
             trace: trace.clone(),
         };
@@ -558,6 +604,7 @@ impl Coordinator {
         let consumer = Consumer {
             request,
             pages,
+            admission,
             runtime: self.runtime.clone(),
             account,
             coverage,

@@ -3,10 +3,9 @@
 //! A write waits only for the previous write of its own key. So a range that refuses writes holds
 //! up no other range.
 
-use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
 use dorado_core::{Direction, Rectangle, quorum::STORE_QUORUM, register::Decision};
-use dorado_net::TrafficClass;
 use futures::{
     FutureExt, StreamExt,
     future::{BoxFuture, select},
@@ -124,6 +123,7 @@ fn get_attempt_result(
     };
     Some(match outcome {
         Err(Interruption::Superseded) => return None,
+        Err(Interruption::Overloaded(reason)) => Err(RequestError::Overloaded(reason.to_string())),
         Err(Interruption::Forbidden(reason)) if write.proposer.has_proposal() => {
             Err(refuse_write(reason))
         }
@@ -152,10 +152,10 @@ impl Coordinator {
         mut writes: Vec<PendingWrite>,
         mut results: Vec<Option<WriteResult>>,
         authority: &Authority,
-        timeout: Duration,
+        operation: Operation,
     ) -> Vec<WriteResult> {
         self.charge_writes(&mut writes, &mut results, authority).await;
-        let operation = Arc::new(Operation::new(&self.ring.rpc, TrafficClass::Foreground, timeout));
+        let operation = Arc::new(operation);
         let mut batch = Batch {
             operation: operation.clone(),
             group_operations: vec![None; results.len()],

@@ -32,7 +32,7 @@ impl Coordinator {
         let write = Write { key, value: Some(value.clone()) };
         let condition = Condition::IsAbsentOrEqual;
         interpret_result(
-            self.write_key(WriteRequest { write, condition }, authority, timeout).await,
+            self.write_key(WriteRequest { write, condition }, authority, timeout, None).await,
         )
     }
 
@@ -56,7 +56,8 @@ impl Coordinator {
                 let _ = approval_sender.send(approve(min_counter).await);
             }
         };
-        let batch = Box::pin(self.run_batch(vec![write], vec![None], authority, timeout));
+        let operation = self.create_write_operation(timeout);
+        let batch = Box::pin(self.run_batch(vec![write], vec![None], authority, operation));
         join(send_approval, batch).await.1.remove(0)
     }
 }

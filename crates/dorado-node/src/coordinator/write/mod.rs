@@ -8,15 +8,14 @@ mod batch;
 mod first_rounds;
 mod hot_route;
 mod insert;
+mod permits;
 mod queue;
 mod quota;
 mod store_round;
-mod window;
 
 pub use first_rounds::FirstRounds;
 pub use queue::WriteQueue;
 pub use quota::QuotaLeases;
-pub use window::WriteWindow;
 
 use std::{sync::Arc, time::Duration};
 
@@ -24,13 +23,15 @@ use bytes::Bytes;
 use dorado_core::{
     Descriptor, Entry, HashInterval, Key, KeyInterval, MAX_VALUE_BYTES, Rectangle, Version,
     WriteId,
+    overload::Priority,
     quorum::STORE_QUORUM,
     register::{Condition, Decision, Proposer},
 };
+use dorado_net::TrafficClass;
 use futures::channel::oneshot;
 
-use super::{Coordinator, credentials::Authority};
-use crate::{RequestError, Write, WriteReceipt, WriteRequest, ring::Route};
+use super::{Coordinator, WorkPermit, credentials::Authority};
+use crate::{RequestError, Write, WriteReceipt, WriteRequest, ring::Route, rpc::Operation};
 
 /// Limits of the writes that share their rounds.
 const MAX_GROUP_WRITES: usize = 1024;
@@ -134,11 +135,15 @@ impl Coordinator {
         }
     }
 
+    /// Runs `writes`, whose transfers count as progress of `permits`. With a refusable `priority`,
+    /// their keys must be distinct.
     pub async fn write_batch(
         self: &Arc<Self>,
         writes: Vec<WriteRequest>,
         authority: &Authority,
         timeout: Duration,
+        permits: &[WorkPermit],
+        priority: Priority,
     ) -> Vec<Result<WriteReceipt, RequestError>> {
         let mut results = vec![None; writes.len()];
         let mut pending_writes = Vec::with_capacity(writes.len());
@@ -154,7 +159,14 @@ impl Coordinator {
             }
             pending_writes.push(PendingWrite::new(index, request, write_id));
         }
-        self.run_batch(pending_writes, results, authority, timeout).await
+        let mut operation = self.create_write_operation(timeout);
+        operation.priority = priority;
+        permits.iter().for_each(|permit| permit.watch_progress(&operation.progress));
+        self.run_batch(pending_writes, results, authority, operation).await
+    }
+
+    fn create_write_operation(&self, timeout: Duration) -> Operation {
+        Operation::new(&self.ring.rpc, TrafficClass::Foreground, timeout)
     }
 
     /// Writes each of `writes` with its version, unless its key has a higher one. A put is the merge of an
@@ -171,7 +183,9 @@ impl Coordinator {
             PendingWrite::new(index, request, version.write_id)
         };
         let writes = writes.into_iter().enumerate().map(create_write).collect();
-        let results = self.run_batch(writes, vec![None; versions.len()], authority, timeout).await;
+        let operation = self.create_write_operation(timeout);
+        let results =
+            self.run_batch(writes, vec![None; versions.len()], authority, operation).await;
         let convert_result = |(result, version)| match result {
             Err(RequestError::ConditionFailed { .. }) => {
                 Ok(WriteReceipt { version, durable_fragment_count: STORE_QUORUM })

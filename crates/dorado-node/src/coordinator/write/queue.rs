@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use dorado_core::{Descriptor, Direction, Key, Rectangle};
+use dorado_core::{Descriptor, Direction, Key, Rectangle, overload::Priority};
 use futures::{
     channel::oneshot,
     future::{Either, join_all, select},
@@ -16,7 +16,7 @@ use futures::{
 use super::WriteResult;
 use crate::{
     RequestError, WriteRequest,
-    coordinator::{Coordinator, credentials::Authority},
+    coordinator::{Coordinator, WorkPermit, credentials::Authority},
 };
 
 /// The longest time that a write waits for earlier ones.
@@ -31,6 +31,8 @@ struct Batch {
     authority: Arc<Authority>,
     timeout: Duration,
     writes: Vec<WriteRequest>,
+    /// One for each write, or none for writes that are never refused as overloaded.
+    permits: Vec<WorkPermit>,
     senders: Vec<oneshot::Sender<WriteResult>>,
     value_bytes: usize,
 }
@@ -44,21 +46,39 @@ pub struct WriteQueue {
 }
 
 impl Coordinator {
-    /// Puts or deletes one key.
+    /// Puts or deletes one key. Overloaded holders may refuse only a write that has a `permit`.
     pub async fn write_key(
         self: &Arc<Self>,
         write: WriteRequest,
         authority: &Arc<Authority>,
         timeout: Duration,
+        mut permit: Option<WorkPermit>,
     ) -> WriteResult {
-        match self.enqueue_write(write, authority, timeout) {
+        match self.enqueue_write(write, authority, timeout, &mut permit) {
             Ok(receiver) => receiver.await.unwrap_or_else(|_| {
                 Err(RequestError::Unavailable("write refused: the peer is stopping".into()))
             }),
-            Err(write) => {
-                Box::pin(self.write_in_window(vec![write], authority, timeout)).await.remove(0)
-            }
+            Err(write) => Box::pin(self.write_distinct_keys(
+                vec![write],
+                authority,
+                timeout,
+                permit.as_slice(),
+            ))
+            .await
+            .remove(0),
         }
+    }
+
+    async fn write_distinct_keys(
+        self: &Arc<Self>,
+        writes: Vec<WriteRequest>,
+        authority: &Authority,
+        timeout: Duration,
+        permits: &[WorkPermit],
+    ) -> Vec<WriteResult> {
+        let priority =
+            permits.first().map_or(Priority::HIGHEST, |_| self.work_queues.choose_priority());
+        self.write_batch(writes, authority, timeout, permits, priority).await
     }
 
     /// Returns `request` if it must run alone: if it is large, needs a lookup, or repeats a queued key.
@@ -68,6 +88,7 @@ impl Coordinator {
         request: WriteRequest,
         authority: &Arc<Authority>,
         timeout: Duration,
+        permit: &mut Option<WorkPermit>,
     ) -> Result<oneshot::Receiver<WriteResult>, WriteRequest> {
         let write = &request.write;
         let value_bytes = write.value.as_ref().map_or(0, Bytes::len);
@@ -84,6 +105,7 @@ impl Coordinator {
             Arc::ptr_eq(&batch.descriptor, &descriptor)
                 && Arc::ptr_eq(&batch.authority, authority)
                 && batch.timeout == timeout
+                && batch.permits.is_empty() == permit.is_none()
                 && batch.writes[0].write.value.is_none() == write.value.is_none()
                 && batch.value_bytes + value_bytes <= MAX_BATCH_BYTES
         };
@@ -93,6 +115,7 @@ impl Coordinator {
                 authority: authority.clone(),
                 timeout,
                 writes: Vec::new(),
+                permits: Vec::new(),
                 senders: Vec::new(),
                 value_bytes: 0,
             });
@@ -100,6 +123,7 @@ impl Coordinator {
         });
         let (batch, (sender, receiver)) = (&mut queue.batches[index], oneshot::channel());
         batch.writes.push(request);
+        batch.permits.extend(permit.take());
         batch.senders.push(sender);
         batch.value_bytes += value_bytes;
         if !std::mem::replace(&mut queue.has_task, true) {
@@ -127,12 +151,16 @@ impl Coordinator {
 
     /// Returns a receiver whose sender is dropped when `batch` has ended.
     ///
-    /// The batch is cancelled once all of its clients have left, because no limit counts it any more.
+    /// The batch is cancelled once all of its clients have left, because the memory budget no longer counts it.
     fn start_batch(self: &Arc<Self>, mut batch: Batch) -> oneshot::Receiver<()> {
         let (coordinator, (completion, receiver)) = (self.clone(), oneshot::channel());
         self.runtime.spawn(async move {
-            let write =
-                pin!(coordinator.write_in_window(batch.writes, &batch.authority, batch.timeout));
+            let write = pin!(coordinator.write_distinct_keys(
+                batch.writes,
+                &batch.authority,
+                batch.timeout,
+                &batch.permits
+            ));
             let cancellation = async {
                 for sender in &mut batch.senders {
                     sender.cancellation().await;

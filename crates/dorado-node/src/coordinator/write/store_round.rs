@@ -10,6 +10,7 @@ use bytes::Bytes;
 use dorado_core::{
     WriteId,
     erasure::encode_value,
+    overload::Priority,
     packing::Rows,
     quorum::{SLOT_COUNT, STORE_QUORUM},
     register::KeyPromise,
@@ -24,7 +25,7 @@ use crate::{
     quorum::{AcceptOutcome, Round, RoundEvent, Superseded},
     ring::Route,
     rpc::{
-        Encoded, Operation,
+        BlockingReason, Encoded, Operation,
         messages::{
             AuthorityClaim, DiscardFragments, Message, RangeRequest, StoreFragments, StoreReply,
             StoredFragment,
@@ -45,6 +46,8 @@ pub enum Interruption {
     Superseded,
     /// The holders refuse the credential, for this reason.
     Forbidden(String),
+    /// The holders refuse the first store round of the group. No entry has been proposed for it.
+    Overloaded(BlockingReason),
 }
 
 impl From<Superseded> for Interruption {
@@ -60,6 +63,8 @@ pub struct StoreRound<'a> {
     unversioned_writes: Rows<WriteId>,
     /// When a round with many bytes next tells the holders to keep its fragments.
     keepalive_time: Option<Instant>,
+    /// True during the first attempt of a client's writes, until it has a quorum.
+    is_refusable: bool,
     authority: &'a Authority,
     round: Round<'a, StoreFragments>,
     /// The answer of each slot, which has a promise for each key or is empty.
@@ -96,12 +101,13 @@ fn create_request(
         claim,
         fragment_index: index as u8,
         minimum_round,
+        priority: Priority::HIGHEST,
         rows: rows.collect(),
         is_merge,
     }
 }
 
-/// A round that is dropped without an outcome has timed out or was cancelled, which ends its writes.
+/// A round that is dropped without an outcome has timed out, or was refused or cancelled, which ends its writes.
 impl Drop for StoreRound<'_> {
     fn drop(&mut self) {
         let writes = Rows(std::mem::take(&mut self.unversioned_writes.0));
@@ -126,6 +132,8 @@ impl<'a> StoreRound<'a> {
         if group[0].retry_count > MAX_PROGRESS_RETRIES {
             round.ignore_progress();
         }
+        let priority =
+            if group[0].retry_count == 0 { operation.priority } else { Priority::HIGHEST };
         let mut fragments = None;
         for (index, slot) in route.descriptor.slots.iter().enumerate() {
             let lacks_fragments = group[0].has_new_id
@@ -134,7 +142,10 @@ impl<'a> StoreRound<'a> {
             let fragments =
                 lacks_fragments.then(|| &*fragments.get_or_insert_with(|| encode_group(group)));
             let claim = coordinator.create_claim(authority, slot.incarnation);
-            round.send(index, create_request(claim, group, fragments, index));
+            round.send(
+                index,
+                StoreFragments { priority, ..create_request(claim, group, fragments, index) },
+            );
         }
         let value_bytes: usize = group.iter().flat_map(|write| &write.value).map(Bytes::len).sum();
         round.set_sends_fragments(value_bytes >= MIN_PROGRESS_BYTES);
@@ -151,6 +162,7 @@ impl<'a> StoreRound<'a> {
                 .collect(),
             keepalive_time: (value_bytes >= MIN_PROGRESS_BYTES)
                 .then(|| coordinator.runtime.now() + coordinator.timing.store_keepalive_interval),
+            is_refusable: priority.is_refusable(),
             authority,
             round,
             promises: Default::default(),
@@ -165,7 +177,11 @@ impl<'a> StoreRound<'a> {
                 self.handle_next_event(group)
                     .await
                     .inspect_err(|_| self.unversioned_writes.0.clear())?;
+                if let Some(overload) = self.round.get_overload().filter(|_| self.is_refusable) {
+                    return Err(Interruption::Overloaded(overload));
+                }
             }
+            self.is_refusable = false;
             self.unversioned_writes.0.clear();
             let recent_slots = self.round.get_recent_answers();
             let expired_slots = self.round.expire_answers(recent_slots);

@@ -290,7 +290,9 @@ impl Stack<'_> {
         let Segment { call_id, class, is_response, wire_bytes, ends_chunk, message } = segment;
         self.state.counters.received_bytes[class.get_counter_index()] += wire_bytes as u64;
         match message {
-            Some(message) if is_response => self.finish_call(call_id, Ok(*message)),
+            Some(message) if is_response => {
+                self.finish_call(call_id, Ok((Bytes::copy_from_slice(&message.0), message.1)))
+            }
             Some(message) => self.spawn_handler(source, call_id, class, message.0),
             None if is_response => {
                 let Some(call) = self.state.calls.get(&call_id) else { return };

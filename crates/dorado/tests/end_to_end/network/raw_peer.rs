@@ -57,6 +57,7 @@ impl UncheckedCoordinator {
                 claim,
                 fragment_index: slot_index as u8,
                 minimum_round: 0,
+                priority: dorado_core::overload::Priority::HIGHEST,
                 rows,
                 is_merge: self.is_merge,
             };
