@@ -1,6 +1,9 @@
 //! Sends the writes again that a peer has refused as backlogged. Those have written nothing.
 
-use std::time::{Duration, Instant};
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
 
 use bytes::{Buf, Bytes};
 
@@ -24,6 +27,35 @@ fn split_frames(mut body: &[u8]) -> Vec<&[u8]> {
 }
 
 impl Client {
+    /// Sends the frames of `body`, each once.
+    async fn send_batch_once(
+        &self,
+        body: Bytes,
+        write_count: usize,
+    ) -> Result<BatchResults, ClientError> {
+        let frame_bytes = Vec::from_iter(split_frames(&body).iter().map(|frame| frame.len()));
+        let find_offset = |index| frame_bytes[..index].iter().sum::<usize>();
+        let send_part = |part: Range<usize>| {
+            self.send_batch_part(
+                body.slice(find_offset(part.start)..find_offset(part.end)),
+                part.len(),
+            )
+        };
+        match self.send_in_parts(&frame_bytes, send_part).await {
+            (results, None) => Ok(results),
+            (results, Some(error)) if results.is_empty() => Err(error),
+            // An error must not hide the results of the other writes.
+            (mut results, Some(error)) => {
+                let (code, message) = (UNAVAILABLE_CODE.into(), error.to_string());
+                results.resize(
+                    write_count,
+                    Err(ErrorDetail { code, message, current_version: None, retry_after_s: None }),
+                );
+                Ok(results)
+            }
+        }
+    }
+
     /// Sends `body`, which has the frames of `write_count` writes, and then those that were backlogged.
     pub(crate) async fn send_batch(
         &self,

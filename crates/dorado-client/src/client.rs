@@ -1,6 +1,11 @@
 //! The client, and the requests that every token may make.
 
-use std::{fmt, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    fmt,
+    net::SocketAddr,
+    sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use hyper::{
@@ -15,11 +20,14 @@ use crate::{
 };
 
 /// A client of one peer. It connects on demand, with one connection for each concurrent request,
-/// and keeps connections open. Clones share them. It never uses a proxy.
+/// and keeps connections open. Clones share them. It never uses a forward proxy.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) pool: Pool,
     pub(crate) address: SocketAddr,
+    pub(crate) url: Arc<ApiUrl>,
+    /// Below the limit of a proxy, once that has refused a body.
+    pub(crate) max_body_bytes: Arc<AtomicUsize>,
     pub(crate) authorization: Arc<str>,
     pub(crate) timeout: Duration,
     pub(crate) is_forced: bool,
@@ -28,11 +36,17 @@ pub struct Client {
 impl Client {
     /// Returns a client of the API at `api_address`. It makes no connection yet.
     pub fn new(api_address: SocketAddr, api_token: impl AsRef<str>) -> Client {
-        let authorization = format!("Bearer {}", api_token.as_ref()).into();
+        Client::from_url(api_address.into(), api_address, api_token)
+    }
+
+    /// Returns a client of the API at `url`, whose host resolves to `address`.
+    pub fn from_url(url: ApiUrl, address: SocketAddr, api_token: impl AsRef<str>) -> Client {
         Client {
-            pool: create_pool(),
-            address: api_address,
-            authorization,
+            pool: create_pool(&url, address),
+            address,
+            url: url.into(),
+            max_body_bytes: Arc::new(usize::MAX.into()),
+            authorization: format!("Bearer {}", api_token.as_ref()).into(),
             is_forced: false,
             timeout: DEFAULT_TIMEOUT,
         }
@@ -46,7 +60,17 @@ impl Client {
 
     /// Returns a client that shares no connection with this one, as for use on another runtime.
     pub fn with_new_pool(&self) -> Client {
-        Client { pool: create_pool(), ..self.clone() }
+        Client { pool: create_pool(&self.url, self.address), ..self.clone() }
+    }
+
+    /// Returns a client of the same API that sends `api_token`.
+    pub fn with_token(&self, api_token: impl AsRef<str>) -> Client {
+        Client { authorization: format!("Bearer {}", api_token.as_ref()).into(), ..self.clone() }
+    }
+
+    /// Returns the URL of the API.
+    pub fn get_url(&self) -> &ApiUrl {
+        &self.url
     }
 
     /// Returns the address of the API.
@@ -101,7 +125,7 @@ impl Client {
     }
 
     /// Sends `body`, which has the frames of `write_count` writes.
-    pub(crate) async fn send_batch_once(
+    pub(crate) async fn send_batch_part(
         &self,
         body: Bytes,
         write_count: usize,

@@ -135,6 +135,13 @@ impl Client {
 
     /// Returns the base of each of `keys`, in order.
     pub async fn read_bases(&self, keys: Vec<String>) -> Result<Vec<KeyBase>, ClientError> {
+        let key_bytes = Vec::from_iter(keys.iter().map(|key| key.len() + r#""","#.len()));
+        let send_part = |part: std::ops::Range<usize>| self.read_bases_once(keys[part].to_vec());
+        let (bases, error) = self.send_in_parts(&key_bytes, send_part).await;
+        error.map_or(Ok(bases), Err)
+    }
+
+    async fn read_bases_once(&self, keys: Vec<String>) -> Result<Vec<KeyBase>, ClientError> {
         let key_count = keys.len();
         let BaseResponse { results } = self.post_json("/v1/bases", &BaseRequest { keys }).await?;
         if results.len() != key_count {

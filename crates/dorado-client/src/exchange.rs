@@ -8,6 +8,7 @@
 
 use std::{
     fmt::{Display, Write},
+    net::SocketAddr,
     time::Duration,
 };
 
@@ -19,6 +20,7 @@ use hyper::{
     header::{AUTHORIZATION, CONTENT_TYPE},
     http::request::Builder,
 };
+use hyper_rustls::HttpsConnector;
 use hyper_util::{
     client::legacy::{self, connect::HttpConnector},
     rt::TokioExecutor,
@@ -27,11 +29,14 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, PercentEncode, utf8_percent_e
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    Client, ClientError, ErrorBody, ErrorDetail, IDLE_TIMEOUT,
+    ApiUrl, Client, ClientError, ErrorBody, ErrorDetail, IDLE_TIMEOUT,
     backlog::{BACKLOG_RETRY_DELAY, BACKLOG_TIMEOUT, BACKLOGGED_CODE},
     error::format_root_cause,
+    url::FixedResolver,
 };
 
+/// The code of an error that has no body of Dorado's, as from a proxy.
+pub(crate) const FOREIGN_ERROR_CODE: &str = "http_error";
 /// Maximum duration of the TCP handshake.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Maximum duration of a probe, which the peer answers from memory.
@@ -46,10 +51,11 @@ const MAX_RESERVED_BYTES: u64 = 16 << 20;
 const ENCODED_CHARACTERS: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b':').remove(b'/');
 
-pub(crate) type Pool = legacy::Client<HttpConnector, Full<Bytes>>;
+pub(crate) type Pool = legacy::Client<HttpsConnector<HttpConnector<FixedResolver>>, Full<Bytes>>;
 
-pub(crate) fn create_pool() -> Pool {
-    let mut connector = HttpConnector::new();
+pub(crate) fn create_pool(url: &ApiUrl, address: SocketAddr) -> Pool {
+    let mut connector = HttpConnector::new_with_resolver(FixedResolver(address));
+    connector.enforce_http(false);
     connector.set_nodelay(true);
     connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
     // A probe uses another connection, so it does not notice that this one is half-open.
@@ -60,7 +66,7 @@ pub(crate) fn create_pool() -> Pool {
         .pool_max_idle_per_host(MAX_IDLE_CONNECTION_COUNT)
         // A write that races with the peer's close would have an unknown outcome.
         .pool_idle_timeout(IDLE_TIMEOUT / 2)
-        .build(connector)
+        .build(HttpsConnector::from((connector, url.get_tls_config())))
 }
 
 impl Client {
@@ -78,8 +84,7 @@ impl Client {
         path: impl Display,
         query_parameters: &[(&str, String)],
     ) -> Builder {
-        let mut uri =
-            format!("http://{}{path}?timeout_ms={}", self.address, self.timeout.as_millis());
+        let mut uri = format!("{}{path}?timeout_ms={}", self.url, self.timeout.as_millis());
         for (name, value) in query_parameters {
             write!(uri, "&{name}={}", encode_text(value)).expect("writing to a String succeeds");
         }
@@ -139,7 +144,7 @@ impl Client {
             match serde_json::from_slice(&self.read_body(response).await?) {
                 Ok(ErrorBody { error }) => error,
                 Err(_) => ErrorDetail {
-                    code: "http_error".into(),
+                    code: FOREIGN_ERROR_CODE.into(),
                     message: status.to_string(),
                     current_version: None,
                     retry_after_s: None,

@@ -18,6 +18,7 @@
 mod admin;
 mod archive;
 mod backlog;
+mod body_limit;
 mod client;
 pub mod codec;
 mod conditions;
@@ -35,6 +36,7 @@ mod scan;
 mod stations;
 mod status;
 mod types;
+mod url;
 
 pub use admin::*;
 pub use archive::*;
@@ -55,3 +57,4 @@ pub use scan::{Scan, ScanParameters};
 pub use stations::{RegionQuery, Station, StationDetails, StationPage};
 pub use status::Status;
 pub use types::*;
+pub use url::ApiUrl;

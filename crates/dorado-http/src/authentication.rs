@@ -1,12 +1,12 @@
 //! Decides who a request is from, and what it may do.
 //!
-//! There are no cookies and no CORS headers, so a page of another origin can neither send a token
+//! There are no cookies, and by default no CORS headers, so a page of another origin can neither send a token
 //! that it does not know nor read a response. The checks of `Origin` and `Host` are a second
 //! barrier, which also holds for a page that knows the token.
 
 use std::{io, net::IpAddr, sync::atomic::Ordering::Relaxed};
 
-use axum::http::{HeaderMap, header, uri::Authority};
+use axum::http::{HeaderMap, Uri, header, request::Parts, uri::Authority};
 use dorado_net::{AccessCredential, AccessError, CodeError, Scope};
 use dorado_node::Node;
 use subtle::ConstantTimeEq;
@@ -14,6 +14,7 @@ use subtle::ConstantTimeEq;
 use crate::{
     error::{ApiError, ErrorCode},
     request::ApiRequest,
+    tls::{TlsCertificate, TlsConnection},
 };
 
 /// Suffixes under which no web site can register a name.
@@ -27,12 +28,44 @@ pub struct ApiAccess {
     pub api_token: String,
     /// Public DNS names under which the API is served.
     pub host_names: Vec<String>,
+    /// The other origins whose pages may use the API, as [`parse_origin`] returns them.
+    pub cors_origins: Vec<String>,
+    /// If present, other machines must use TLS.
+    pub tls_certificate: Option<TlsCertificate>,
 }
 
 impl<T: Into<String>> From<T> for ApiAccess {
     fn from(api_token: T) -> ApiAccess {
-        ApiAccess { api_token: api_token.into(), host_names: Vec::new() }
+        ApiAccess {
+            api_token: api_token.into(),
+            host_names: Vec::new(),
+            cors_origins: Vec::new(),
+            tls_certificate: None,
+        }
     }
+}
+
+/// Returns `text` as a browser sends it in `Origin`.
+///
+/// # Errors
+///
+/// Fails unless it is a scheme and a host, with an optional port.
+pub fn parse_origin(text: &str) -> Result<String, &'static str> {
+    let origin = text.strip_suffix('/').unwrap_or(text).to_ascii_lowercase();
+    let uri = origin.parse::<Uri>().unwrap_or_default();
+    let default_port = match uri.scheme_str().zip(uri.authority()) {
+        Some((scheme, host))
+            if origin != format!("{scheme}://{host}") || origin.contains(['*', '@']) =>
+        {
+            None
+        }
+        Some(("http", _)) => Some(":80"),
+        Some(("https", _)) => Some(":443"),
+        _ => None,
+    };
+    let default_port =
+        default_port.ok_or("expected one origin without a path, such as https://example.org")?;
+    Ok(origin.strip_suffix(default_port).unwrap_or(&origin).to_owned())
 }
 
 /// Applies an [`ApiAccess`] to the requests of one peer.
@@ -55,13 +88,9 @@ impl Authenticator {
 
     /// Returns the handle with the authority of the request's token, if that token may perform
     /// `operation`. The handle and the holders check each written key.
-    pub fn authorize_request(
-        &self,
-        headers: &HeaderMap,
-        operation: &str,
-    ) -> Result<Node, ApiError> {
-        self.check_origin(headers)?;
-        let token = parse_bearer_token(headers)?;
+    pub fn authorize_request(&self, head: &Parts, operation: &str) -> Result<Node, ApiError> {
+        self.check_origin(head)?;
+        let token = parse_bearer_token(&head.headers)?;
         // The time depends only on the lengths of the two tokens.
         let is_owner = bool::from(token.as_bytes().ct_eq(self.access.api_token.as_bytes()));
         let node = match is_owner && !self.is_token_a_credential {
@@ -82,11 +111,13 @@ impl Authenticator {
     }
 
     /// Refuses a request that a page of another origin may have sent.
-    fn check_origin(&self, headers: &HeaderMap) -> Result<(), ApiError> {
-        let get_text = |name| headers.get(name).map(|value| value.to_str().unwrap_or("?"));
+    fn check_origin(&self, head: &Parts) -> Result<(), ApiError> {
+        let get_text = |name| head.headers.get(name).map(|value| value.to_str().unwrap_or("?"));
         // A browser always sends `Host`.
         let host = get_text(header::HOST);
-        if let Some(host) = host.filter(|host| !self.is_allowed_host(host)) {
+        // With TLS, a browser has checked the name against the certificate.
+        let is_encrypted = head.extensions.get::<TlsConnection>().is_some();
+        if let Some(host) = host.filter(|host| !is_encrypted && !self.is_allowed_host(host)) {
             return Err(ErrorCode::ForbiddenOrigin.with_message(format!(
                 "Host {host:?} is not an IP address or a local name: use one of those, or start \
                  the peer with --api-host for this name"
@@ -98,9 +129,14 @@ impl Authenticator {
                 .zip(host)
                 .is_some_and(|(authority, host)| authority.eq_ignore_ascii_case(host))
         };
-        match get_text(header::ORIGIN).filter(|origin| !is_same_origin(origin)) {
-            Some(origin) => Err(ErrorCode::ForbiddenOrigin
-                .with_message(format!("Origin {origin:?} is not the origin of this API"))),
+        let is_listed =
+            |origin: &str| self.access.cors_origins.iter().any(|listed| listed == origin);
+        match get_text(header::ORIGIN)
+            .filter(|origin| !is_same_origin(origin) && !is_listed(origin))
+        {
+            Some(origin) => Err(ErrorCode::ForbiddenOrigin.with_message(format!(
+                "Origin {origin:?} is not the origin of this API, nor a --cors-origin"
+            ))),
             None => Ok(()),
         }
     }

@@ -35,7 +35,8 @@ const FILES: &[(&str, &str, &str)] = &[
 ];
 
 pub fn create_router() -> Router {
-    let redirect = get(async || Redirect::temporary(DASHBOARD_PATH));
+    // Relative, so that it stays below the path prefix of a proxy.
+    let redirect = get(async || Redirect::temporary(&DASHBOARD_PATH[1..]));
     let mut router = Router::new().route("/", redirect.clone()).route("/dashboard", redirect);
     for &(name, media_type, contents) in FILES {
         let headers = [

@@ -2,7 +2,7 @@
 //!
 //! Every route and both fallbacks are built by `Api::create_handler`, so no request reaches a
 //! handler without the bearer token, and none escapes the metrics. Only the dashboard's static
-//! files are served without either.
+//! files and `public_routes` are served without either.
 
 mod authentication;
 mod body;
@@ -13,12 +13,14 @@ mod login_attempts;
 mod metrics;
 mod openapi;
 mod preconditions;
+mod public_routes;
 mod request;
 mod request_memory;
 mod response;
 mod router;
 mod routes;
 mod server;
+mod tls;
 mod uploads;
 mod uri;
 mod write_headers;
@@ -33,12 +35,13 @@ use axum::{
 };
 use dorado_node::{MemoryAccount, Node};
 use futures::future::BoxFuture;
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, task::JoinSet};
 
 pub use crate::{
-    authentication::ApiAccess,
+    authentication::{ApiAccess, parse_origin},
     dashboard::DASHBOARD_PATH,
     server::ServerLimits,
+    tls::TlsCertificate,
     uploads::{
         SpoolOptions, UploadStatistics, count_spooled_uploads, count_undecided_uploads,
         get_undecided_path, parse_forward_url, serve_uploads,
@@ -78,6 +81,8 @@ pub async fn serve_api(
     // With the default backlog of 128, a burst of clients would wait seconds for SYN retransmissions.
     let backlog = limits.max_connection_count.try_into().unwrap_or(i32::MAX);
     socket2::SockRef::from(&listener).listen(backlog)?;
+    let (origins, certificate) = (access.cors_origins.clone(), access.tls_certificate.clone());
+    let health_router = public_routes::create_health_router(node.clone());
     let authenticator = Authenticator::new(access, node)?;
     let metrics = Arc::new(RequestMetrics::new());
     let budgets = Budgets::new(limits);
@@ -86,7 +91,12 @@ pub async fn serve_api(
         std::future::ready(refuse_connection(limits.compute_connection_limits().0))
     });
     let refusal_router = Router::new().fallback(refuse);
-    server::serve_connections(listener, limits, api.create_router(), refusal_router).await;
+    let [router, refusal_router] = [api.create_router().merge(health_router), refusal_router]
+        .map(|router| public_routes::allow_origins(router, &origins));
+    // Dropping the set ends its task.
+    let _reload_task =
+        JoinSet::from_iter(certificate.clone().map(TlsCertificate::reload_periodically));
+    server::serve_connections(listener, limits, certificate, router, refusal_router).await;
     Ok(())
 }
 
@@ -218,7 +228,7 @@ impl Api {
         let (head, body) = request.into_parts();
         // Wrapped first, so that a refused request's body is discarded too.
         let body = RequestBody::new(body, &head.headers, account.clone());
-        let node = self.authenticator.authorize_request(&head.headers, operation)?;
+        let node = self.authenticator.authorize_request(&head, operation)?;
         let node = node.with_memory_account(account.clone());
         let query_text = parameter_names.and(head.uri.query()).unwrap_or_default();
         let query = Query::parse(query_text, parameter_names.unwrap_or_default())?;

@@ -109,6 +109,12 @@ pub struct ReadingsBody {
     expired_before: Option<String>,
 }
 
+/// Any bytes.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+#[expect(dead_code, reason = "a schema for bodies that are not JSON")]
+pub struct BinaryBody(Vec<u8>);
+
 /// One line of a batch: a key with either `value` or `"delete": true`.
 #[derive(ToSchema)]
 #[expect(dead_code, reason = "a schema for lines that the handler parses without copying")]

@@ -36,7 +36,11 @@ use tokio::{
 };
 use tokio_io_timeout::TimeoutWriter;
 
-use crate::{body::DISCARD_TIMEOUT, console_request::forward_requests};
+use crate::{
+    body::DISCARD_TIMEOUT,
+    console_request::forward_requests,
+    tls::{TlsCertificate, TlsConnection},
+};
 
 /// Connections beyond the limit that are being refused at once.
 const MAX_REFUSAL_COUNT: usize = 64;
@@ -137,6 +141,7 @@ pub struct FinalResponse;
 pub async fn serve_connections(
     mut listener: TcpListener,
     limits: ServerLimits,
+    certificate: Option<TlsCertificate>,
     router: Router,
     refusal_router: Router,
 ) {
@@ -158,10 +163,11 @@ pub async fn serve_connections(
         let service_permit = service_permits.clone().try_acquire_owned().ok();
         let service_permit = service_permit.filter(|_| served_count < max_served_count);
         let router = if service_permit.is_some() { &router } else { &refusal_router }.clone();
-        let mut is_full = is_full.subscribe();
+        let (mut is_full, certificate) = (is_full.subscribe(), certificate.clone());
         connections.spawn(async move {
             let serve = async {
-                let outcome = serve_connection(&mut stream, address, limits, router).await;
+                let outcome =
+                    serve_connection(&mut stream, address, limits, certificate, router).await;
                 if !outcome.has_final_response {
                     drop(timeout(DISCARD_TIMEOUT, drain_connection(&mut stream, &outcome)).await);
                 }
@@ -193,13 +199,36 @@ async fn serve_connection(
     stream: &mut TcpStream,
     address: SocketAddr,
     limits: ServerLimits,
+    certificate: Option<TlsCertificate>,
     router: Router,
 ) -> ConnectionOutcome {
     if let Err(error) = configure_socket(stream) {
         tracing::debug!(%error, "cannot set the options of an API connection");
     }
+    if let Some(certificate) = certificate {
+        // The boxes keep the state of TLS out of the task of a plain connection.
+        let handshake =
+            Box::pin(timeout(limits.idle_timeout, certificate.accept_connection(stream)));
+        match handshake.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            Ok(Some(session)) => {
+                return Box::pin(serve_requests(
+                    session,
+                    address,
+                    limits,
+                    router,
+                    Some(TlsConnection),
+                ))
+                .await;
+            }
+            Ok(None) => {}
+            Err(error) => {
+                tracing::debug!(%error, "a TLS handshake failed");
+                return ConnectionOutcome::default();
+            }
+        }
+    }
     if !limits.repairs_request_target {
-        return serve_requests(stream, address, limits, router).await;
+        return serve_requests(stream, address, limits, router, None).await;
     }
     let (reader, mut writer) = stream.split();
     let (server_end, console_end) = duplex(limits.max_header_bytes);
@@ -222,7 +251,7 @@ async fn serve_connection(
         }
     };
     let serve = async {
-        serve_requests(server_end, address, limits, router).await;
+        serve_requests(server_end, address, limits, router, None).await;
         std::future::pending().await
     };
     tokio::select! {
@@ -237,6 +266,7 @@ async fn serve_requests(
     address: SocketAddr,
     limits: ServerLimits,
     router: Router,
+    tls: Option<TlsConnection>,
 ) -> ConnectionOutcome {
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(limits.write_timeout));
@@ -245,6 +275,9 @@ async fn serve_requests(
     let handle_request = |mut request: hyper::Request<hyper::body::Incoming>| {
         request.extensions_mut().insert(address);
         request.extensions_mut().insert(abort.clone());
+        if let Some(tls) = tls {
+            request.extensions_mut().insert(tls);
+        }
         may_send_body.store(request.headers().contains_key(hyper::header::EXPECT), Relaxed);
         service.call(request).inspect_ok(|response| {
             may_send_body.fetch_and(!response.status().is_success(), Relaxed);

@@ -246,6 +246,11 @@ impl Node {
         self.supervisor.get_peer().coordinator.locate_key(key, timeout).await
     }
 
+    /// Returns [`NodeStatus::is_ready`], without the cost of the other members.
+    pub fn is_ready(&self) -> bool {
+        self.supervisor.get_peer().maintenance.has_announced_start()
+    }
+
     /// Returns the state of this peer.
     pub fn get_status(&self) -> NodeStatus {
         let peer = self.supervisor.get_peer();

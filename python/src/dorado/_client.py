@@ -2,7 +2,7 @@
 
 import json
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -17,14 +17,16 @@ from ._discovery import (
     Endpoint,
     find_cluster_endpoint,
     find_peer_endpoint,
+    parse_endpoint,
     select_default_finder,
+    select_endpoint,
 )
 from ._errors import ApiError
 from ._question import Question, Region, Stations, create_request
 from ._readings import TableReader, convert_to_frame
 from ._scan import Record, Scan, ScanRequest, find_interval
 from ._stations import read_stations
-from ._transport import Transport
+from ._transport import Transport, create_tls_context
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -214,7 +216,7 @@ def connect(
     *,
     cluster: str | os.PathLike[str] | None = None,
     data_dir: str | os.PathLike[str] | None = None,
-    api: str | None = None,
+    api: str | Iterable[str] | None = None,
     token: str | None = None,
     timeout: float = 4.0,
 ) -> Client:
@@ -223,7 +225,7 @@ def connect(
     Args:
         cluster: Use any peer that answers of the local cluster in this directory.
         data_dir: Use the running peer with this data directory.
-        api: Use the API at this ``HOST:PORT``.
+        api: Use the API at this ``HOST:PORT`` or URL, or any of several that answers.
         token: The token for ``api``, by default the variable ``DORADO_API_TOKEN``.
         timeout: The seconds that a request may make no progress. It does not bound its duration.
 
@@ -242,12 +244,16 @@ def connect(
     elif data_dir is not None:
         find_endpoint = partial(find_peer_endpoint, Path(data_dir).expanduser().absolute())
     elif api is not None:
-        address = api.removeprefix("http://").removesuffix("/")
-        if "/" in address or not address.rpartition(":")[2].isdigit():
-            raise ValueError(f"api is {api!r}, expected HOST:PORT")
-        if not (token := (token or os.environ.get(TOKEN_VARIABLE, "")).strip()):
+        token = (token or os.environ.get(TOKEN_VARIABLE, "")).strip()
+        urls = api.split(",") if isinstance(api, str) else api
+        endpoints = [parse_endpoint(url, token, create_tls_context) for url in urls]
+        if not endpoints:
+            raise ValueError("api is empty, expected at least one URL")
+        if not token:
             raise ValueError(f"api requires token or {TOKEN_VARIABLE}")
-        find_endpoint = partial(Endpoint, address, token)
+        if len(endpoints) == 1:
+            return Client(Transport(lambda: endpoints[0], timeout))
+        find_endpoint = partial(select_endpoint, endpoints, "api")
     else:
         find_endpoint = select_default_finder()
     return Client(Transport(find_endpoint, timeout))

@@ -2,15 +2,17 @@
 
 import json
 import os
+import ssl
 import tomllib
 from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import closing
 from dataclasses import dataclass, field
 from functools import partial
-from http.client import HTTPConnection, HTTPException
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
 from threading import Thread
+from urllib.parse import urlsplit
 
 from ._errors import PeerUnreachableError
 
@@ -27,9 +29,35 @@ class Endpoint:
 
     address: str
     token: str = field(repr=False)
+    path_prefix: str = ""
+    tls_context: ssl.SSLContext | None = None
+
+    def create_connection(self, timeout: float) -> HTTPConnection:
+        if self.tls_context is None:
+            return HTTPConnection(self.address, timeout=timeout)
+        return HTTPSConnection(self.address, timeout=timeout, context=self.tls_context)
 
     def create_headers(self) -> dict[str, str]:
         return {"Authorization": f"Bearer {self.token}"}
+
+
+def parse_endpoint(
+    url: str, token: str, create_tls_context: Callable[[], ssl.SSLContext]
+) -> Endpoint:
+    """Parses ``HOST:PORT``, or a URL with an optional path prefix."""
+    has_scheme = "://" in url
+    parts = urlsplit(url.strip() if has_scheme else f"http://{url.strip()}")
+    prefix = parts.path.rstrip("/")
+    has_port = parts.netloc.rpartition(":")[2].isdigit()
+    if (
+        parts.scheme not in ("http", "https")
+        or not parts.hostname
+        or any(character in url for character in "@?#")
+        or not (has_scheme or (has_port and not prefix))
+    ):
+        raise ValueError(f"api is {url!r}, expected HOST:PORT or https://HOST[:PORT][/PREFIX]")
+    tls_context = create_tls_context() if parts.scheme == "https" else None
+    return Endpoint(parts.netloc, token, prefix, tls_context)
 
 
 def get_default_directory() -> Path:
@@ -42,12 +70,12 @@ def get_default_directory() -> Path:
 
 def find_cluster_endpoint(directory: Path) -> Endpoint:
     """Returns a peer of the local cluster in ``directory`` that answers."""
-    return _select_endpoint(directory / "cluster.json")
+    return _select_listed_endpoint(directory / "cluster.json")
 
 
 def find_peer_endpoint(directory: Path) -> Endpoint:
     """Returns the peer whose data directory is ``directory``, if it answers."""
-    return _select_endpoint(directory / "peer.json")
+    return _select_listed_endpoint(directory / "peer.json")
 
 
 def select_default_finder() -> Callable[[], Endpoint]:
@@ -92,9 +120,13 @@ def _read_endpoints(path: Path) -> list[Endpoint]:
         raise PeerUnreachableError(f"cannot read {path}: {error!r}") from error
 
 
-def _select_endpoint(path: Path) -> Endpoint:
-    """Returns the first peer in the file that reports ready, or else any that answers."""
-    candidates = _read_endpoints(path)[::-1]
+def _select_listed_endpoint(path: Path) -> Endpoint:
+    return select_endpoint(_read_endpoints(path), str(path))
+
+
+def select_endpoint(endpoints: list[Endpoint], source: str) -> Endpoint:
+    """Returns the first of ``endpoints`` that reports ready, or else any that answers."""
+    candidates = endpoints[::-1]
     probes: dict[Future[bool], Endpoint] = {}
     fallback, cause = None, "the file lists no peer"
     while candidates or probes:
@@ -111,7 +143,7 @@ def _select_endpoint(path: Path) -> Endpoint:
             except (OSError, HTTPException, ValueError, KeyError) as error:
                 cause = f"{endpoint.address}: {error}"
     if fallback is None:
-        raise PeerUnreachableError(f"no peer in {path} answers ({cause})")
+        raise PeerUnreachableError(f"no peer in {source} answers ({cause})")
     return fallback
 
 
@@ -131,8 +163,10 @@ def _start_probe(endpoint: Endpoint) -> Future[bool]:
 
 def probe_peer(endpoint: Endpoint) -> tuple[int, bytes]:
     """Returns the HTTP status and the body of the response to a status request."""
-    with closing(HTTPConnection(endpoint.address, timeout=_PROBE_TIMEOUT_SECONDS)) as connection:
-        connection.request("GET", "/v1/status", headers=endpoint.create_headers())
+    with closing(endpoint.create_connection(_PROBE_TIMEOUT_SECONDS)) as connection:
+        connection.request(
+            "GET", f"{endpoint.path_prefix}/v1/status", headers=endpoint.create_headers()
+        )
         response = connection.getresponse()
         return response.status, response.read()
 

@@ -61,3 +61,7 @@ class PreconditionFailedError(ApiError):
 
 class MixedUnitsError(DoradoError, ValueError):
     """A name denotes columns with different units, or series would be combined despite theirs."""
+
+
+class WrongEndpointError(PeerUnreachableError):
+    """The address speaks another protocol, or its certificate is not trusted. No retry helps."""

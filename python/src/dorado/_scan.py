@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, Self
 from urllib.parse import urlencode
 
 from ._blocks import RECORD_COLUMNS, Block, decode_block, read_frame
-from ._errors import ApiError, DoradoError, PeerUnreachableError
+from ._errors import ApiError, DoradoError, PeerUnreachableError, WrongEndpointError
 from ._transport import Transport
 
 # The stations of one request. The peer and common proxies limit the length of a URL.
@@ -134,7 +134,8 @@ class ScanRequest:
                 ) as response:
                     yield from self._read_response(response, summary)
             except (PeerUnreachableError, ApiError) as error:
-                if isinstance(error, ApiError) and error.status < 500:
+                is_refusal = isinstance(error, ApiError) and error.status < 500
+                if is_refusal or isinstance(error, WrongEndpointError):
                     raise
                 # Only the summary names the intervals that the peer skipped between its records.
                 summary.missing.append(MissingInterval(start, end, f"no summary: {error}"))

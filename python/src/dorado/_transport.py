@@ -1,4 +1,4 @@
-"""HTTP requests on persistent connections. No proxy is used, and no request takes effect twice.
+"""HTTP requests on persistent connections. No forward proxy is used, and no request takes effect twice.
 
 Only the peer sees the progress of a request: a large put over a slow uplink is silent for a long
 time. So a silent connection fails only if a status request gets no answer either.
@@ -8,17 +8,18 @@ import json
 import os
 import selectors
 import socket
+import ssl
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
-from http.client import HTTPConnection, HTTPException, HTTPResponse
+from http.client import BadStatusLine, HTTPConnection, HTTPException, HTTPResponse
 from typing import Any, NamedTuple
 from urllib.parse import urlencode
 
 from ._discovery import Endpoint, probe_peer
-from ._errors import ApiError, PeerUnreachableError, PreconditionFailedError
+from ._errors import ApiError, PeerUnreachableError, PreconditionFailedError, WrongEndpointError
 
 # Half of the time after which a peer closes an idle connection.
 _MAX_IDLE_SECONDS = 30.0
@@ -33,7 +34,8 @@ _KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 5, "TCP_KEEPINTVL": 5, "TCP_USER_TIMEOUT":
 class _ProbingSocket(socket.socket):
     """Repeats an operation that has timed out, for as long as the peer answers status requests."""
 
-    endpoint: Endpoint
+    # None for the connection of a status request.
+    endpoint: Endpoint | None = None
 
     def recv_into(self, *arguments: Any, **keywords: Any) -> int:
         return self._wait_for_transfer(partial(super().recv_into, *arguments, **keywords))
@@ -44,10 +46,22 @@ class _ProbingSocket(socket.socket):
             remainder = remainder[self._wait_for_transfer(partial(self.send, remainder, flags)) :]
 
     def _wait_for_transfer(self, transfer: Callable[[], int]) -> int:
-        while True:
+        while self.endpoint:
             with suppress(TimeoutError):
                 return transfer()
             probe_peer(self.endpoint)
+        return transfer()
+
+
+class _ProbingTlsSocket(_ProbingSocket, ssl.SSLSocket):
+    pass
+
+
+def create_tls_context() -> ssl.SSLContext:
+    """Trusts the system's authorities, or those in the file ``SSL_CERT_FILE``."""
+    context = ssl.create_default_context()
+    context.sslsocket_class = _ProbingTlsSocket
+    return context
 
 
 class _IdleConnection(NamedTuple):
@@ -73,6 +87,7 @@ class Transport:
         self._idle_connections: deque[_IdleConnection] = deque()
         self._find_endpoint = find_endpoint
         self._timeout = timeout
+        self._has_had_response = False
         self._endpoint: Endpoint | None = find_endpoint()
 
     def close(self) -> None:
@@ -115,10 +130,10 @@ class Transport:
         connection, endpoint = self._acquire_connection()
         is_reusable = False
         try:
-            connection.request(
-                method, target, body, {**endpoint.create_headers(), **(headers or {})}
-            )
+            all_headers = {**endpoint.create_headers(), **(headers or {})}
+            connection.request(method, endpoint.path_prefix + target, body, all_headers)
             with connection.getresponse() as response:
+                self._has_had_response = True
                 # `http.client` takes the end of the stream for the end of the headers or the body.
                 # Only a scan's body shows by itself where it ends.
                 is_scan = response.getheader("Content-Type", "") == (headers or {}).get("Accept")
@@ -127,11 +142,16 @@ class Transport:
                 if response.status != 200:
                     error = _read_error(response)
                     is_reusable = not response.will_close
+                    if error.status >= 500 and error.code == "invalid_response":
+                        # A proxy has answered for a peer that does not.
+                        self._endpoint = None
                     raise error
                 yield response
                 is_reusable = response.isclosed() and not response.will_close
         except (OSError, HTTPException) as error:
             self._endpoint = None
+            if not self._has_had_response:
+                _check_protocol(endpoint)
             message = f"connection to {endpoint.address} failed: {error!r}"
             raise PeerUnreachableError(message, may_take_effect=True) from error
         finally:
@@ -157,11 +177,14 @@ class Transport:
 
     def _open_connection(self, endpoint: Endpoint) -> HTTPConnection:
         try:
-            connection = HTTPConnection(endpoint.address, timeout=_CONNECT_TIMEOUT_SECONDS)
+            connection = endpoint.create_connection(_CONNECT_TIMEOUT_SECONDS)
             connection.connect()
         except (OSError, HTTPException) as error:
-            raise PeerUnreachableError(f"cannot connect to {endpoint.address}: {error}") from error
-        connection.sock = _ProbingSocket(fileno=connection.sock.detach())
+            is_misconfigured = isinstance(error, ssl.SSLError) and not self._has_had_response
+            error_class = WrongEndpointError if is_misconfigured else PeerUnreachableError
+            raise error_class(f"cannot connect to {endpoint.address}: {error}") from error
+        if not isinstance(connection.sock, _ProbingSocket):
+            connection.sock = _ProbingSocket(fileno=connection.sock.detach())
         connection.sock.endpoint = endpoint
         # A status request uses another connection, so it misses that this one is half-open.
         connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
@@ -170,6 +193,18 @@ class Transport:
                 connection.sock.setsockopt(socket.IPPROTO_TCP, option, value)
         connection.sock.settimeout(self._timeout)
         return connection
+
+
+def _check_protocol(endpoint: Endpoint) -> None:
+    """Raises if ``endpoint`` accepts a connection, and does not answer a status request in HTTP."""
+    try:
+        probe_peer(endpoint)
+    except (BadStatusLine, ConnectionResetError) as error:
+        advice = "" if endpoint.tls_context else f": for TLS, use https://{endpoint.address}"
+        message = f"{endpoint.address} does not answer in HTTP{advice}"
+        raise WrongEndpointError(message, may_take_effect=True) from error
+    except (OSError, HTTPException):
+        pass
 
 
 def _read_error(response: HTTPResponse) -> ApiError:

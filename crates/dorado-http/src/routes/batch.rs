@@ -23,7 +23,7 @@ use serde_json::value::RawValue;
 use crate::{
     body::BodyLimit,
     error::{ApiError, ErrorCode},
-    openapi::BatchLine,
+    openapi::{BatchLine, BinaryBody},
     preconditions::parse_condition_fields,
     request::{ApiRequest, ApiResult},
     request_memory::create_overload_error,
@@ -86,8 +86,12 @@ fn charge_keys<'a>(
 #[utoipa::path(
     post, path = "/v1/batch", operation_id = "write_batch",
     request_body(
-        description = "One write per line or frame, 32 MiB at most",
-        content((BatchLine = "application/x-ndjson"), ("application/x-dorado-frames")),
+        description = "One write per line or frame, 32 MiB at most. `application/octet-stream` means lines.",
+        content(
+            (BatchLine = "application/x-ndjson"),
+            (inline(BinaryBody) = "application/octet-stream"),
+            ("application/x-dorado-frames"),
+        ),
     ),
     responses((status = 200, description = "One result per write", body = BatchResponse)),
 )]

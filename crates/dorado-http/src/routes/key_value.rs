@@ -13,6 +13,7 @@ use utoipa::IntoParams;
 use crate::{
     body::BodyLimit,
     error::ErrorCode,
+    openapi::BinaryBody,
     preconditions::create_etag_header,
     request::{ApiRequest, ApiResult},
     write_headers::parse_write_headers,
@@ -38,7 +39,7 @@ struct ConditionHeaders {
 #[utoipa::path(
     put, path = "/v1/kv/{key}", operation_id = "put_value",
     params(("key" = String, Path, description = "UTF-8 text of 1 to 1,024 bytes"), ConditionHeaders),
-    request_body(description = "0 bytes to 16 MiB", content(("application/octet-stream"))),
+    request_body(description = "0 bytes to 16 MiB", content((inline(BinaryBody) = "application/octet-stream"))),
     responses(
         (status = 200, description = "The write is acknowledged", body = WriteReceipt,
             headers(("ETag" = String, description = "The version of the value, in quotes"))),
@@ -80,7 +81,7 @@ pub fn encode_receipt(receipt: dorado_node::WriteReceipt) -> Response {
     get, path = "/v1/kv/{key}", operation_id = "get_value",
     params(("key" = String, Path, description = "UTF-8 text of 1 to 1,024 bytes")),
     responses(
-        (status = 200, description = "The value", content(("application/octet-stream")),
+        (status = 200, description = "The value", content((inline(BinaryBody) = "application/octet-stream")),
             headers(
                 ("Dorado-Version" = String, description = "The version of the value"),
                 ("ETag" = String, description = "The version of the value, in quotes"),

@@ -48,9 +48,10 @@ const RECORD_OVERHEAD_BYTES: usize = 96;
     ),
     responses((
         status = 200,
-        description = "The records, then a summary. A stream without a summary is incomplete.",
+        description = "The records, then a summary. A stream without a summary is incomplete. `text/plain` is the same lines.",
         content(
             (ScanLine = "application/x-ndjson"),
+            (String = "text/plain"),
             ("application/x-dorado-frames"),
             ("application/x-dorado-record-columns-v1"),
             ("application/x-dorado-reading-columns-v1"),
@@ -84,7 +85,17 @@ pub async fn handle_scan(node: Node, request: ApiRequest) -> ApiResult {
         Some(columns) => {
             (columns.get_media_type(), columns.encode_events(events, keys_only).left_stream())
         }
-        None => (format.get_media_type(), encode_events(events, format, keys_only).right_stream()),
+        None => {
+            // Generated clients know no media type for JSON lines.
+            let is_plain = request
+                .head
+                .headers
+                .get(header::ACCEPT)
+                .is_some_and(|accepted| accepted == "text/plain");
+            let media_type =
+                if is_plain { "text/plain; charset=utf-8" } else { format.get_media_type() };
+            (media_type, encode_events(events, format, keys_only).right_stream())
+        }
     };
     let body = Body::from_stream(chunks.map(Ok::<_, Infallible>));
     Ok(([(header::CONTENT_TYPE, media_type)], body).into_response())

@@ -114,7 +114,7 @@ pub async fn serve_uploads(
         Refusal::Unavailable("too many connections".into()).record_and_respond(&statistics)
     };
     let limits = ServerLimits { reserved_descriptor_count, ..LIMITS };
-    let server = serve_connections(listener, limits, router, Router::new().fallback(refuse));
+    let server = serve_connections(listener, limits, None, router, Router::new().fallback(refuse));
     tokio::join!(server, spool.run_replay(), spool.run_expiry());
 }
 

@@ -1,11 +1,12 @@
 //! Requests that a web page could make a browser send.
 
+use dorado_client::Client;
 use dorado_http::ApiAccess;
 use tokio::net::TcpListener;
 
 use crate::{
     cluster::{API_TOKEN, Cluster},
-    raw_http::Connection,
+    raw_http::{Connection, send_request_with_headers},
 };
 
 #[tokio::test]
@@ -58,4 +59,44 @@ async fn other_origins_and_public_host_names_are_refused_even_with_the_token() {
     let preflight = connection.read_response().await;
     preflight.assert_error(403, "forbidden_origin", "site.example");
     assert!(!preflight.headers.keys().any(|name| name.starts_with("access-control-")));
+}
+
+#[tokio::test]
+async fn listed_origin_may_use_its_token_and_health_needs_none() {
+    let cluster = Cluster::start_uninitialized(1).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = &Client::new(listener.local_addr().unwrap(), API_TOKEN);
+    let cors_origins = vec![dorado_http::parse_origin("HTTPS://Maps.example:443/").unwrap()];
+    let access = ApiAccess { cors_origins, ..API_TOKEN.into() };
+    let node = cluster.peers[0].node.clone();
+    tokio::spawn(dorado_http::serve_api(
+        listener,
+        node,
+        access,
+        Default::default(),
+        Default::default(),
+    ));
+    let send_without_token = async |request_line: &str, headers: &[&str]| {
+        let mut connection = Connection::open(client).await;
+        connection.send_head_with_token(request_line, "", headers).await;
+        connection.read_response().await
+    };
+    for (origin, is_listed) in [("https://maps.example", true), ("https://maps.example.org", false)]
+    {
+        let headers = [&*format!("Origin: {origin}"), "Access-Control-Request-Method: PUT"];
+        let preflight = send_without_token("OPTIONS /v1/kv/a", &headers).await;
+        let response = send_request_with_headers(client, "GET /v1/status", &headers, "").await;
+        assert_eq!([preflight.status, response.status], [200, if is_listed { 200 } else { 403 }]);
+        for response in [preflight, response] {
+            let allowed = response.headers.get("access-control-allow-origin");
+            assert_eq!(allowed.map(String::as_str), is_listed.then_some(origin));
+        }
+        let response = send_without_token("GET /v1/status", &headers).await;
+        assert_eq!(response.status, if is_listed { 401 } else { 403 });
+    }
+    for origin in ["*", "null", "maps.example", "https://maps.example/page", "https://*.example"] {
+        assert!(dorado_http::parse_origin(origin).is_err(), "{origin}");
+    }
+    let response = send_without_token("GET /health", &[]).await;
+    assert_eq!((response.status, &response.body[..]), (503, &b"not ready\n"[..]));
 }

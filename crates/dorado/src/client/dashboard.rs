@@ -14,6 +14,6 @@ const ENCODED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_'
 pub async fn print_dashboard_address(target: Target) -> anyhow::Result<ExitCode> {
     let client = target.connect().await?;
     let token = utf8_percent_encode(client.get_token(), ENCODED_CHARACTERS);
-    let address = format!("http://{}{DASHBOARD_PATH}#token={token}\n", client.get_address());
+    let address = format!("{}{DASHBOARD_PATH}#token={token}\n", client.get_url());
     write_output(address.as_bytes()).map(|_| ExitCode::SUCCESS)
 }

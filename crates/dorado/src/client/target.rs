@@ -12,12 +12,13 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, ensure};
-use dorado_client::{Client, ClusterFile, DEFAULT_TIMEOUT, MAX_TIMEOUT, PeerFile, Status};
+use dorado_client::{ApiUrl, Client, ClusterFile, DEFAULT_TIMEOUT, MAX_TIMEOUT, PeerFile, Status};
 use dorado_net::AccessCredential;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 
 use crate::{
-    network::NetworkDirectory, node::resolve_peer_directory, paths::get_default_directory,
+    create_usage_error, network::NetworkDirectory, node::resolve_peer_directory,
+    paths::get_default_directory,
 };
 
 /// The environment variable that holds the token for `--api`. A flag would show in process lists.
@@ -76,13 +77,16 @@ impl Target {
             None if self.peer.is_default() => {
                 connect_to_default(&self.uses_default_cluster, failed_addresses).await
             }
-            None => self.peer.connect().await,
+            None if self.peer.api.is_empty() => self.peer.connect().await,
+            None => {
+                select_client_excluding(self.peer.create_clients().await?, failed_addresses).await
+            }
         }?;
         let StationTokens(tokens) = &self.station_tokens;
         let client = match tokens.is_empty() || self.uses_default_cluster.get() == Some(&true) {
             true => client,
             false => {
-                let clients = tokens.iter().map(|token| Client::new(client.get_address(), token));
+                let clients = tokens.iter().map(|token| client.with_token(token));
                 (select_client(clients.collect()).await)
                     .context("cannot use the credential of the station's login")?
             }
@@ -125,9 +129,10 @@ pub struct SinglePeerTarget {
     /// Use the running peer whose data directory is DIR
     #[arg(long, value_name = "DIR", conflicts_with_all = ["api", "token_file"])]
     data_dir: Option<PathBuf>,
-    /// Use the API at HOST:PORT, with the token in --token-file or DORADO_API_TOKEN
-    #[arg(long, value_name = "HOST:PORT")]
-    api: Option<String>,
+    /// Use the API at HOST:PORT or at an https:// URL, with the token in --token-file or
+    /// DORADO_API_TOKEN. Of several, one that answers is used
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    api: Vec<ApiUrl>,
     /// File that contains the token for --api
     #[arg(long, value_name = "FILE", requires = "api")]
     token_file: Option<PathBuf>,
@@ -136,32 +141,54 @@ pub struct SinglePeerTarget {
 impl SinglePeerTarget {
     /// Returns a client of the peer, if it answers.
     pub async fn connect(&self) -> anyhow::Result<Client> {
-        match &self.api {
-            Some(address) => self.connect_to_address(address).await,
-            None => connect_to_peer(&resolve_peer_directory(self.data_dir.clone())?).await,
+        match self.api.len() {
+            0 => connect_to_peer(&resolve_peer_directory(self.data_dir.clone())?).await,
+            1 => select_client(self.create_clients().await?).await,
+            _ => Err(create_usage_error("this command acts on one peer, so it takes one --api")),
         }
     }
 
     /// Returns the peer's data directory, unless the peer is selected by `--api`.
     pub fn get_data_directory(&self) -> anyhow::Result<Option<PathBuf>> {
-        self.api.is_none().then(|| resolve_peer_directory(self.data_dir.clone())).transpose()
+        self.api.is_empty().then(|| resolve_peer_directory(self.data_dir.clone())).transpose()
     }
 
     /// Returns true if no flag names the peer.
     pub fn is_default(&self) -> bool {
-        self.data_dir.is_none() && self.api.is_none()
+        self.data_dir.is_none() && self.api.is_empty()
     }
 
-    async fn connect_to_address(&self, address: &str) -> anyhow::Result<Client> {
+    /// Returns a client for each address of each `--api` that resolves.
+    async fn create_clients(&self) -> anyhow::Result<Vec<Client>> {
         let token = match &self.token_file {
             Some(path) => fs::read_to_string(path)
                 .with_context(|| format!("cannot read --token-file {}", path.display()))?,
             None => env::var(TOKEN_VARIABLE)
                 .with_context(|| format!("--api requires --token-file or {TOKEN_VARIABLE}"))?,
         };
-        let addresses = (tokio::net::lookup_host(address).await)
-            .with_context(|| format!("cannot resolve --api {address:?}, expected HOST:PORT"))?;
-        select_client(addresses.map(|address| Client::new(address, token.trim())).collect()).await
+        let lookups = self.api.iter().map(|url| tokio::net::lookup_host(url.format_socket_name()));
+        let (mut clients, mut last_error) = (Vec::new(), None);
+        for (url, addresses) in self.api.iter().zip(join_all(lookups).await) {
+            let create_client = |address| Client::from_url(url.clone(), address, token.trim());
+            match addresses.with_context(|| format!("cannot resolve --api {url}")) {
+                Ok(addresses) => clients.extend(addresses.map(create_client)),
+                Err(error) => last_error = Some(error),
+            }
+        }
+        last_error.filter(|_| clients.is_empty()).map_or(Ok(clients), Err)
+    }
+}
+
+/// Selects a client at one of `failed_addresses` only if no other answers.
+async fn select_client_excluding(
+    clients: Vec<Client>,
+    failed_addresses: &[SocketAddr],
+) -> anyhow::Result<Client> {
+    let (failed, others): (Vec<_>, Vec<_>) =
+        clients.into_iter().partition(|client| failed_addresses.contains(&client.get_address()));
+    match select_client(others).await {
+        Err(_) if !failed.is_empty() => select_client(failed).await,
+        result => result,
     }
 }
 
@@ -171,12 +198,7 @@ async fn connect_to_cluster(
 ) -> anyhow::Result<Client> {
     let clients = ClusterFile::read(directory)?.create_clients();
     let peer_count = clients.len();
-    let (failed, others): (Vec<_>, Vec<_>) =
-        clients.into_iter().partition(|client| failed_addresses.contains(&client.get_address()));
-    let result = match select_client(others).await {
-        Err(_) if !failed.is_empty() => select_client(failed).await,
-        result => result,
-    };
+    let result = select_client_excluding(clients, failed_addresses).await;
     result.with_context(|| {
         format!("none of the {peer_count} peers of the cluster in {} answers", directory.display())
     })

@@ -79,7 +79,6 @@ impl OnlineNetwork {
     /// before the root key signs anything.
     pub(super) async fn connect_to_peer(&self) -> anyhow::Result<Client> {
         let api_token = self.resolve_directory()?.read_api_token()?;
-        let address = self.target.connect().await?.get_address();
-        Ok(Client::new(address, api_token).with_timeout(self.target.get_timeout()))
+        Ok(self.target.connect().await?.with_token(api_token))
     }
 }

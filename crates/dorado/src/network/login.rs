@@ -142,7 +142,7 @@ async fn print_logins(directory: &LoginDirectory) -> anyhow::Result<()> {
 
 /// Returns whether `peer` refuses `credential`, which `login add` has verified, or `None` without an answer.
 async fn query_revocation(peer: &Client, credential: &AccessCredential) -> Option<bool> {
-    match Client::new(peer.get_address(), credential.to_token()).get_status().await {
+    match peer.with_token(credential.to_token()).get_status().await {
         Ok(_) => Some(false),
         Err(error) => (error.get_status() == Some(401)).then_some(true),
     }

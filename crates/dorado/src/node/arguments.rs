@@ -54,6 +54,17 @@ pub struct NodeArguments {
     /// Public DNS name under which clients reach the API. May be repeated
     #[arg(long, value_name = "NAME")]
     pub api_host: Vec<String>,
+    /// Serve the API over TLS with this certificate chain, in PEM. Only this machine may then use
+    /// plain HTTP
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    pub tls_certificate: Option<PathBuf>,
+    /// The private key of --tls-certificate, in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    pub tls_key: Option<PathBuf>,
+    /// Let web pages of this origin, such as https://example.org, use the API with a token. May be
+    /// repeated
+    #[arg(long, value_name = "ORIGIN", value_parser = dorado_http::parse_origin)]
+    pub cors_origin: Vec<String>,
     /// Address on which stations upload, in the Weather Underground or Ecowitt protocol
     #[arg(long, value_name = "ADDR", value_parser = resolve_address)]
     pub uploads: Option<SocketAddr>,

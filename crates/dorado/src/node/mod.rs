@@ -19,7 +19,8 @@ use anyhow::{Context, anyhow};
 use dorado_client::PeerFile;
 use dorado_core::Contact;
 use dorado_http::{
-    ApiAccess, ServerLimits, SpoolOptions, UploadStatistics, serve_api, serve_uploads,
+    ApiAccess, ServerLimits, SpoolOptions, TlsCertificate, UploadStatistics, serve_api,
+    serve_uploads,
 };
 use dorado_node::{Environment, Node, NodeConfig};
 use dorado_runtime::TokioRuntime;
@@ -73,6 +74,9 @@ pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
     tracing::info!("limits: {}", arguments.get_limits());
     let Admission { data_directory, invitation, api_token, network } = admission;
 
+    let tls_paths = arguments.tls_certificate.clone().zip(arguments.tls_key.clone());
+    let tls_certificate =
+        tls_paths.map(|(chain, key)| TlsCertificate::load(chain, key)).transpose()?;
     let listener = (TcpListener::bind(arguments.api).await)
         .with_context(|| format!("cannot listen on --api {}", arguments.api))?;
     let api = listener.local_addr()?;
@@ -87,7 +91,12 @@ pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
     }
     tokio::spawn(join::refresh_addresses(node.clone(), join_names, arguments.get_listen_address()));
     let peer_id = node.get_status().peer_id.to_string();
-    let access = ApiAccess { api_token: api_token.clone(), host_names: arguments.api_host.clone() };
+    let access = ApiAccess {
+        api_token: api_token.clone(),
+        host_names: arguments.api_host.clone(),
+        cors_origins: arguments.cors_origin.clone(),
+        tls_certificate,
+    };
     let reserved_descriptor_count = arguments.get_limits().count_required_descriptors();
     let limits = ServerLimits {
         reserved_descriptor_count,
