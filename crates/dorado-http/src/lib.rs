@@ -122,6 +122,7 @@ impl Api {
             .add_route("locate_key", "locate", key_value::handle_locate)
             .add_route("scan_keys", "scan", scan::handle_scan)
             .add_route("query_readings", "readings", routes::readings::handle_readings)
+            .add_route("read_digest", "digest", routes::digest::handle_digest)
             .add_route("list_stations", "stations", stations::handle_stations)
             .add_route("update_station", "put", routes::registry::handle_update)
             .add_route("remove_station", "delete", routes::registry::handle_remove)

@@ -34,6 +34,7 @@ use crate::{
         key_value::handle_locate,
         scan::handle_scan,
         crate::routes::readings::handle_readings,
+        crate::routes::digest::handle_digest,
         stations::handle_stations,
         crate::routes::registry::handle_update,
         crate::routes::registry::handle_remove,

@@ -44,6 +44,7 @@ pub use config::{
     DEFAULT_FAILURE_TIMEOUT, DEFAULT_MEMORY_LIMIT_BYTES, Environment, FIRST_SCRUB_DELAY_DIVISOR,
     NodeConfig, RepairOrder,
 };
+pub use coordinator::IntervalDigest;
 pub use holder::{MoveError, confirm_move};
 pub use memory_budget::{MemoryAccount, MemoryBudget, MemoryCharge, attach_guard};
 pub use node::Node;

@@ -246,6 +246,24 @@ impl Node {
         self.supervisor.get_peer().coordinator.locate_key(key, timeout).await
     }
 
+    /// Returns a digest of the first keys of `interval`, at a small part of the cost of a scan.
+    pub async fn compute_digest(
+        &self,
+        interval: dorado_core::KeyInterval,
+        timeout: Duration,
+    ) -> crate::IntervalDigest {
+        self.supervisor
+            .get_peer()
+            .coordinator
+            .compute_digest(interval, timeout, |request| self.scan(request))
+            .await
+    }
+
+    /// Returns the key that identifies the network.
+    pub fn get_root_public_key(&self) -> dorado_net::RootPublicKey {
+        self.supervisor.get_peer().ring.config.root_public_key.clone()
+    }
+
     /// Returns [`NodeStatus::is_ready`], without the cost of the other members.
     pub fn is_ready(&self) -> bool {
         self.supervisor.get_peer().maintenance.has_announced_start()

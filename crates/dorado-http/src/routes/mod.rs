@@ -6,6 +6,7 @@ pub mod archive;
 pub mod batch;
 pub mod damage;
 pub mod diagnosis;
+pub mod digest;
 pub mod key_value;
 pub mod leave;
 pub mod network;

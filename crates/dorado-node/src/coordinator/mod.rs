@@ -3,6 +3,7 @@
 
 mod admission;
 mod credentials;
+mod digest;
 mod expiry;
 mod range_listing;
 mod read;
@@ -11,6 +12,7 @@ mod work_queues;
 mod write;
 
 pub use credentials::Authority;
+pub use digest::IntervalDigest;
 pub use range_listing::{CONCURRENT_SURVEY_COUNT, survey_holders};
 pub use read::{KeyContent, PageRequest, RecordPage};
 pub use scan::ScanAdmission;

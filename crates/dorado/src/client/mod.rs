@@ -4,7 +4,9 @@ pub mod bounds;
 pub mod damage;
 mod dashboard;
 mod delete_range;
+mod follow;
 mod import;
+mod mirror;
 mod output;
 mod precondition;
 mod readings;
@@ -74,6 +76,8 @@ pub enum ClientCommand {
     Scan(scan::ScanArguments),
     /// Print or export readings of several stations, their latest ones, or hourly or daily statistics
     Readings(readings::ReadingsArguments),
+    /// Keep Parquet files in a directory equal to the network, fetching only what has changed
+    Mirror(mirror::MirrorArguments),
     /// List the stations, with the times of their first and last readings
     Stations(stations::StationsArguments),
     /// Set or remove a station's coordinates, elevation and name
@@ -137,6 +141,7 @@ pub async fn run_client_command(command: ClientCommand) -> anyhow::Result<ExitCo
         }
         ClientCommand::DeleteRange(arguments) => delete_range::run_delete_range(arguments).await,
         ClientCommand::Station(command) => station::run_station_command(command).await,
+        ClientCommand::Mirror(arguments) => mirror::run_mirror(arguments).await,
         ClientCommand::Stations(arguments) => stations::run_stations(arguments).await,
         ClientCommand::Import(arguments) => import::run_import(*arguments).await,
         ClientCommand::Completions { shell } => {

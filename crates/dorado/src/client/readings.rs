@@ -7,11 +7,13 @@ use dorado_readings::time::parse_time_zone;
 
 use super::{
     bounds::{PeriodFlags, parse_station},
+    follow::follow_readings,
     retry::retry_while_overloaded,
     scan::{Format, OutputFlags, export_records},
     selection::SelectedScan,
     station::RegionFlags,
 };
+use crate::create_usage_error;
 
 /// The arguments of `readings`.
 #[derive(Debug, clap::Args)]
@@ -43,6 +45,9 @@ pub struct ReadingsArguments {
     #[arg(long, value_name = "ZONE", requires = "statistics", allow_hyphen_values = true)]
     #[arg(value_parser = |text: &str| parse_time_zone(text).map(|_| text.to_owned()))]
     time_zone: Option<String>,
+    /// Print JSON lines, and go on printing readings as they are stored
+    #[arg(long, short, conflicts_with_all = ["statistics", "until", "output"])]
+    follow: bool,
     #[command(flatten)]
     output: OutputFlags,
 }
@@ -65,6 +70,15 @@ pub async fn run_readings(arguments: ReadingsArguments) -> anyhow::Result<ExitCo
         time_zone,
         keys_only: false,
     };
+    if arguments.follow {
+        if arguments.output.format.is_some_and(|format| format != Format::Jsonl) {
+            return Err(create_usage_error(
+                "--follow requires --format jsonl, as later rows may have other columns",
+            ));
+        }
+        return follow_readings(&arguments.output.target, ReadingsQuery { until: None, ..query })
+            .await;
+    }
     let start_scan = async |client: Client| {
         SelectedScan::from_response(retry_while_overloaded(|| client.query_readings(&query)).await)
     };

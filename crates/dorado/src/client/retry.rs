@@ -79,10 +79,21 @@ impl RetryingClient {
 
     /// Returns the base of each of `keys`.
     pub async fn read_bases(&self, keys: Vec<String>) -> Result<Vec<KeyBase>, ClientError> {
+        self.retry_read(|client| {
+            let keys = keys.clone();
+            async move { client.read_bases(keys).await }
+        })
+        .await
+    }
+
+    /// Returns the result of the first attempt of `read` that has no transient error, or of the last.
+    pub async fn retry_read<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        read: impl Fn(Client) -> F,
+    ) -> Result<T, ClientError> {
         let mut attempt_index = 0;
         loop {
-            let client = self.get_client();
-            let result = retry_while_overloaded(|| client.read_bases(keys.clone())).await;
+            let result = retry_while_overloaded(|| read(self.get_client())).await;
             if !result.as_ref().is_err_and(is_transient) || !self.prepare_retry(attempt_index).await
             {
                 return result;

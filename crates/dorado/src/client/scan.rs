@@ -50,7 +50,7 @@ pub struct ScanArguments {
 pub struct OutputFlags {
     /// [default: the extension of --output, or else raw for `scan` and table for `readings`]
     #[arg(long)]
-    format: Option<Format>,
+    pub(super) format: Option<Format>,
     /// Write to FILE, which appears only if the scan is complete
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -58,7 +58,7 @@ pub struct OutputFlags {
     #[arg(long)]
     allow_incomplete: bool,
     #[command(flatten)]
-    target: Target,
+    pub(super) target: Target,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]

@@ -1,0 +1,195 @@
+//! `dorado mirror`: keeps Parquet files equal to the network.
+//!
+//! The key space is divided into chunks of about 2,000 keys, each with the digest that it had when it
+//! was fetched. A run compares those, divides each sequence of changed chunks anew, and fetches it.
+//! Files are written before the state that describes them, so an interrupted run only repeats work.
+
+mod chunk;
+mod fetch;
+mod files;
+
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    pin::pin,
+    process::ExitCode,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use self::{
+    chunk::{Chunks, RowCounts},
+    fetch::{FetchedChunk, fetch_chunks, read_digest},
+    files::MirrorFiles,
+};
+use super::{
+    Target,
+    retry::RetryingClient,
+    scan::{INCOMPLETE_EXIT_CODE, report_missing_intervals},
+};
+use crate::{
+    files::{create_directory, open_or_create_file, read_json_if_present, replace_file},
+    terminal::print_json,
+};
+
+const STATE_FILE_NAME: &str = "mirror.json";
+const LOCK_FILE_NAME: &str = "mirror.lock";
+const STATE_VERSION: u32 = 1;
+const CONCURRENT_COMPARISON_COUNT: usize = 16;
+/// How often a long run saves its progress.
+const SAVE_INTERVAL: Duration = Duration::from_secs(60);
+
+/// The arguments of `mirror`.
+#[derive(Debug, clap::Args)]
+pub struct MirrorArguments {
+    /// The directory of the files. It is created if it is absent
+    directory: PathBuf,
+    /// Also remove and replace the rows that a loss, a restore or the retention policy may have taken
+    /// from the network. The mirror may be their only copy
+    #[arg(long)]
+    prune: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// The contents of [`STATE_FILE_NAME`].
+#[derive(Serialize, Deserialize)]
+struct State {
+    version: u32,
+    /// The public root key of the network of the last run.
+    network: String,
+    /// The hash of each file, by the prefix of its keys.
+    file_hashes: BTreeMap<String, String>,
+    chunks: Chunks,
+}
+
+#[derive(Default, Serialize)]
+struct Report {
+    complete: bool,
+    fetched_count: u64,
+    #[serde(flatten)]
+    changes: RowCounts,
+    /// The rows of the whole mirror that differ from the network, and are not pruned.
+    kept_count: u64,
+}
+
+struct Mirror {
+    state_path: PathBuf,
+    state: State,
+    files: MirrorFiles,
+    should_prune: bool,
+    report: Report,
+}
+
+/// Updates the mirror, and prints the counts of its changes.
+pub async fn run_mirror(arguments: MirrorArguments) -> anyhow::Result<ExitCode> {
+    let client = RetryingClient::connect(&arguments.target).await?;
+    let network = read_digest(&client, "0", Some("0")).await?.network;
+    let directory = std::path::absolute(&arguments.directory)?;
+    create_directory(&directory)?;
+    let lock = open_or_create_file(&directory.join(LOCK_FILE_NAME))?;
+    lock.try_lock()
+        .with_context(|| format!("another mirror is updating {}", directory.display()))?;
+    let mut mirror = Mirror::open(directory, network.clone(), arguments.prune)?;
+    let result = mirror.update(&client, &network).await;
+    mirror.save()?;
+    result.context("the mirror is only partly updated; run the command again")?;
+
+    let Mirror { mut report, state, .. } = mirror;
+    report.kept_count = state.chunks.count_kept_rows();
+    if report.kept_count > 0 {
+        eprintln!(
+            "note: {} rows were kept that the network lacks or has with other values, after a loss, a \
+             restore or an expiry; `dorado import` restores them, and --prune gives them up",
+            report.kept_count
+        );
+    }
+    print_json(&report)?;
+    Ok(if report.complete { ExitCode::SUCCESS } else { INCOMPLETE_EXIT_CODE.into() })
+}
+
+impl Mirror {
+    fn open(directory: PathBuf, network: String, should_prune: bool) -> anyhow::Result<Mirror> {
+        let state_path = directory.join(STATE_FILE_NAME);
+        let mut state = read_json_if_present(&state_path)?.unwrap_or_else(|| State {
+            version: STATE_VERSION,
+            network: String::new(),
+            file_hashes: BTreeMap::new(),
+            chunks: Chunks::default(),
+        });
+        ensure!(
+            state.version == STATE_VERSION,
+            "{} has version {}, expected {STATE_VERSION}",
+            state_path.display(),
+            state.version
+        );
+        let (files, changed_prefixes) = MirrorFiles::open(directory, &state.file_hashes)?;
+        changed_prefixes.iter().for_each(|prefix| state.chunks.forget_digests(prefix));
+        // Whatever another network lacks, it has not deleted.
+        if std::mem::replace(&mut state.network, network) != state.network && !files.is_empty() {
+            state.chunks.protect_all();
+        }
+        if should_prune {
+            state.chunks.forget_digests_of_kept_rows();
+        }
+        let report = Report { complete: true, ..Report::default() };
+        let mut mirror = Mirror { state_path, state, files, should_prune, report };
+        mirror.save()?;
+        Ok(mirror)
+    }
+
+    async fn update(&mut self, client: &RetryingClient, network: &str) -> anyhow::Result<()> {
+        let comparisons: Vec<_> = stream::iter(self.state.chunks.list_digests())
+            .map(async |(start, end, digest)| {
+                let Some(digest) = digest else { return anyhow::Ok((start, end, None)) };
+                let current = read_digest(client, &start, end.as_deref()).await?;
+                let is_equal = current.digest == Some(digest) && current.next_key.is_none();
+                Ok((start, end, is_equal.then_some(current.closed_losses)))
+            })
+            .buffered(CONCURRENT_COMPARISON_COUNT)
+            .try_collect()
+            .await?;
+        let mut changed: Vec<(String, Option<String>)> = Vec::new();
+        for (start, end, closed_losses) in comparisons {
+            match (closed_losses, changed.last_mut()) {
+                (Some(losses), _) => self.state.chunks.acknowledge_losses(&start, &losses),
+                (None, Some((_, last_end))) if last_end.as_ref() == Some(&start) => *last_end = end,
+                (None, _) => changed.push((start, end)),
+            }
+        }
+        let mut fetched_chunks = pin!(fetch_chunks(client, changed, network));
+        let mut save_time = Instant::now();
+        while let Some(fetched) = fetched_chunks.try_next().await? {
+            self.apply_chunk(fetched)?;
+            if save_time.elapsed() >= SAVE_INTERVAL {
+                self.save()?;
+                save_time = Instant::now();
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_chunk(&mut self, mut fetched: FetchedChunk) -> anyhow::Result<()> {
+        self.report.fetched_count += fetched.rows.len() as u64;
+        self.report.complete &= fetched.summary.complete;
+        report_missing_intervals("mirror", &fetched.summary.missing);
+        let rows = std::mem::take(&mut fetched.rows);
+        let mut merger = self.state.chunks.start_merge(&fetched, self.should_prune)?;
+        self.files.merge_rows(
+            &fetched.start,
+            fetched.end.as_deref(),
+            rows,
+            |key, local, remote| merger.merge_row(key, local, remote, &mut self.report.changes),
+        )?;
+        self.state.chunks.finish_merge(merger);
+        Ok(())
+    }
+
+    fn save(&mut self) -> anyhow::Result<()> {
+        self.state.file_hashes = self.files.flush()?;
+        replace_file(&self.state_path, &serde_json::to_vec(&self.state)?)
+    }
+}
