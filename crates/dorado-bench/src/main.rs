@@ -96,6 +96,9 @@ enum Benchmark {
     NatFaults(nat_faults::NatFaultsOptions),
     /// Time reads from 10 holders on home links over TCP and QUIC, on new and on idle connections
     ColdReads(cold_reads::ColdReadsOptions),
+    /// Measure what a saturated peer leaves to a TCP flow on a slow home link. Requires
+    /// `unshare --net` as root
+    SharedLink(cold_reads::shared_link::SharedLinkOptions),
     /// Measure the memory, CPU time and disk space of a peer
     #[command(subcommand)]
     Footprint(footprint::FootprintCommand),
@@ -159,6 +162,12 @@ fn main() -> Result<ExitCode> {
             }
             Benchmark::ColdReads(options) => {
                 let report = tokio::task::block_in_place(|| cold_reads::run_cold_reads(options));
+                publish_report(&report?, json_file)
+            }
+            Benchmark::SharedLink(options) => {
+                let report = tokio::task::block_in_place(|| {
+                    cold_reads::shared_link::run_shared_link(options)
+                });
                 publish_report(&report?, json_file)
             }
             Benchmark::Balance(options) => {
