@@ -11,6 +11,7 @@ use std::{
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
     task::Waker,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -18,13 +19,14 @@ use dorado_core::PeerId;
 use dorado_net::{CallError, Progress, TrafficClass, WaitPhase};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     frame::{Frame, FrameKind, Header},
     nat::DatagramQueue,
     outbox::{Chunk, Message, Outbox},
     priority::PerClass,
+    quic::NEARBY_ROUND_TRIP,
     tls::{ConnectionError, MAX_IO_BYTES},
 };
 
@@ -44,10 +46,13 @@ const MAX_HANDLER_BYTES: usize = 64 << 20;
 /// Datagrams enter the outbox, which is FIFO, only while it has fewer bytes of them than this.
 const MAX_OUTBOX_DATAGRAM_BYTES: usize = 16 << 10;
 
-/// The caller's end of a call. Dropping it before a background call completes cancels the response.
+/// A longer time to an answer is that of a slow handler, not the round trip of the path.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
+
+/// The caller's end of a call. Dropping it cancels the response, except in the control class.
 pub(crate) struct PendingCall {
     receiver: oneshot::Receiver<Result<Bytes, CallError>>,
-    /// The connection and the id of an incomplete background call.
+    /// The connection and the id of an incomplete call.
     cancellation: Option<(Arc<Connection>, u32)>,
 }
 
@@ -64,8 +69,9 @@ impl Drop for PendingCall {
     fn drop(&mut self) {
         if let Some((connection, call_id)) = self.cancellation.take() {
             let mut state = connection.state.lock();
-            state.record_cancel_condition(call_id);
-            unlock_and_wake(state);
+            if state.cancel_dropped_call(call_id) {
+                unlock_and_wake(state);
+            }
         }
     }
 }
@@ -78,6 +84,8 @@ struct OutgoingCall {
     remaining_report_count: usize,
     /// One of the two conditions for a `Cancel` holds, or that of a foreground call is queued.
     has_cancel_condition: bool,
+    /// When the last chunk of its request left the outbox.
+    sent_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,6 +104,8 @@ pub(crate) struct Status {
     pub sendable_bytes: PerClass<usize>,
     pub has_outgoing_calls: bool,
     pub has_incoming_calls: bool,
+    /// `None` before the first answer.
+    pub round_trip: Option<Duration>,
 }
 
 struct State {
@@ -106,6 +116,8 @@ struct State {
     calls: FxHashMap<u32, OutgoingCall>,
     outgoing_call_counts: PerClass<usize>,
     last_call_id: u32,
+    /// The shortest time from the end of a request to a frame of its answer.
+    min_round_trip: Option<Duration>,
     /// Requests that were received, and whose answers have not left the outbox.
     incoming_call_counts: PerClass<usize>,
     handler_bytes: PerClass<usize>,
@@ -131,6 +143,32 @@ impl State {
         let call = self.calls.remove(&call_id)?;
         self.outgoing_call_counts[call.class.get_priority_index()] -= 1;
         Some(call)
+    }
+
+    fn record_round_trip(&mut self, call_id: u32) {
+        if let Some(sent_at) = self.calls.get(&call_id).and_then(|call| call.sent_at) {
+            let previous = self.min_round_trip.unwrap_or(MAX_ROUND_TRIP);
+            self.min_round_trip = Some(previous.min(sent_at.elapsed()));
+        }
+    }
+
+    /// Applies the drop of a call by its caller. Returns true if a `Cancel` may have been queued.
+    ///
+    /// A distant peer would send a round trip of a foreground response before the first chunk causes
+    /// its `Cancel`, so it gets one at once. That has no effect if the handler is still running.
+    fn cancel_dropped_call(&mut self, call_id: u32) -> bool {
+        let Some(call) = self.calls.get(&call_id) else { return false };
+        if call.class.is_background() {
+            self.record_cancel_condition(call_id);
+            return true;
+        }
+        let is_useful = call.sent_at.is_some()
+            && self.min_round_trip.is_none_or(|time| time >= NEARBY_ROUND_TRIP);
+        if is_useful {
+            let cancel = Message::new_signal(FrameKind::Cancel, TrafficClass::Control, call_id);
+            self.outbox.push_message(cancel);
+        }
+        is_useful
     }
 
     /// Queues a `Cancel` for each foreground call that its caller has dropped. Returns true if there
@@ -188,6 +226,7 @@ impl Connection {
             outbox,
             calls: FxHashMap::default(),
             last_call_id: 0,
+            min_round_trip: None,
             outgoing_call_counts: PerClass::default(),
             incoming_call_counts: PerClass::default(),
             handler_bytes: PerClass::default(),
@@ -256,11 +295,12 @@ impl Connection {
                 progress: progress.clone(),
                 remaining_report_count,
                 has_cancel_condition: false,
+                sent_at: None,
             },
         );
         state.outbox.push_message(Message { kind, class, call_id, payload, progress });
         unlock_and_wake(state);
-        let cancellation = class.is_background().then(|| (self.clone(), call_id));
+        let cancellation = (class != TrafficClass::Control).then(|| (self.clone(), call_id));
         Ok(PendingCall { receiver, cancellation })
     }
 
@@ -295,6 +335,7 @@ impl Connection {
         let to_error =
             || ConnectionError::Protocol(format!("answer to unknown call_id {}", header.call_id));
         let mut state = self.state.lock();
+        state.record_round_trip(header.call_id);
         let Some(message) = message else {
             let call = state.calls.get(&header.call_id).ok_or_else(to_error)?;
             call.progress.iter().for_each(|progress| progress.enter_phase(WaitPhase::Transfer));
@@ -394,6 +435,7 @@ impl Connection {
             sendable_bytes: state.outbox.get_sendable_bytes(),
             has_outgoing_calls: !state.calls.is_empty(),
             has_incoming_calls: state.incoming_call_counts != PerClass::default(),
+            round_trip: state.min_round_trip,
         }
     }
 
@@ -409,8 +451,13 @@ impl Connection {
             } else if header.kind == FrameKind::Withdrawal {
                 let refusal = Err(CallError::Refused("the caller has withdrawn it".to_owned()));
                 drop(state.remove_call(header.call_id).map(|call| call.sender.send(refusal)));
-            } else if header.class.is_background() {
-                state.record_cancel_condition(header.call_id);
+            } else if matches!(header.kind, FrameKind::Request | FrameKind::Service) {
+                if let Some(call) = state.calls.get_mut(&header.call_id) {
+                    call.sent_at = Some(Instant::now());
+                }
+                if header.class.is_background() {
+                    state.record_cancel_condition(header.call_id);
+                }
             }
         }
         let datagrams = batch.iter().filter(|chunk| chunk.header.kind.is_datagram());

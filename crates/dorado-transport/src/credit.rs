@@ -8,12 +8,18 @@
 //! always granted. Once the traffic ends, credit is back near that window, so the bytes paid for
 //! are the bytes received.
 
-use std::task::{Context, Poll};
+use std::{
+    mem,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
 
 use dorado_net::TrafficClass;
 
 use crate::{
-    frame::{Decoder, FrameKind, Header},
+    downlink::{Downlink, SenderGuard},
+    frame::{CHUNK_BYTES, Decoder, FrameKind, Header},
     priority::{CLASS_COUNT, PerClass},
     throttle::{Throttle, ThrottleTicket},
 };
@@ -21,9 +27,17 @@ use crate::{
 /// The credit of each class on a new connection, and its smallest window. The receiver restores a
 /// window after use, so that messages within it need no extra round trip.
 pub(crate) const INITIAL_CREDIT_BYTES: isize = 16 << 10;
-/// The foreground window, as time at the download limit. The 10 holders of a read together get
-/// 0.2 s ahead of the limit, and at 100 Mbit/s each can send its part of a full page at once.
-const FOREGROUND_WINDOW_SECONDS: f64 = 0.02;
+/// The foreground window, as time at the downlink's rate. The holders of a read send theirs at once,
+/// which together fill the link until the first grants take effect.
+const FOREGROUND_WINDOW_SECONDS: f64 = 0.01;
+/// The foreground window, as time at the download limit, within one machine and on a connection that
+/// carries relayed messages, whose lengths are not visible here. Also that of a relayed connection,
+/// as time at the downlink's rate, because its round trip is twice as long.
+const WIDE_WINDOW_SECONDS: f64 = 0.02;
+/// The round trip of a connection before its first answer.
+const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(80);
+/// A datagram frame of this length is part of a relayed message, not of a handshake.
+const MIN_BULK_DATAGRAM_BYTES: usize = 4 << 10;
 /// A background window grows by the bytes received, up to this much time at the allowed rate and up
 /// to `MAX_BACKGROUND_WINDOW_BYTES`. It bounds what short messages carry in one round trip.
 const BACKGROUND_WINDOW_SECONDS: f64 = 0.03;
@@ -36,9 +50,18 @@ const UNLIMITED_CREDIT_BYTES: isize = 32 << 20;
 
 pub(crate) struct CreditIssuer {
     limit_bytes_per_second: Option<f64>,
+    /// `None` within one machine, and without a download limit.
+    downlink: Option<Arc<Downlink>>,
     foreground_window_bytes: isize,
-    /// What the foreground window adds to the initial credit, until that is sent.
+    /// The largest foreground window so far. Its growth is not paid for.
+    peak_window_bytes: isize,
+    /// That growth, until it is sent.
     unannounced_bytes: isize,
+    has_bulk_datagrams: bool,
+    /// While long foreground messages are arriving, the bytes since they started.
+    transfer: Option<(SenderGuard, usize)>,
+    /// The most credit for their rest, beyond the window.
+    max_transfer_bytes: usize,
     /// Credit that was granted, and whose frames have not arrived.
     outstanding_bytes: PerClass<isize>,
     /// What the bytes received so far allow for each background window.
@@ -49,18 +72,17 @@ pub(crate) struct CreditIssuer {
 }
 
 impl CreditIssuer {
-    pub fn new(download_bytes_per_second: Option<u64>) -> CreditIssuer {
-        let limit_bytes_per_second = download_bytes_per_second.map(|limit| limit as f64);
-        let foreground_window_bytes = limit_bytes_per_second
-            .map_or(UNLIMITED_CREDIT_BYTES, |limit| (limit * FOREGROUND_WINDOW_SECONDS) as isize)
-            .clamp(INITIAL_CREDIT_BYTES, UNLIMITED_CREDIT_BYTES);
-        let mut outstanding_bytes = [INITIAL_CREDIT_BYTES; CLASS_COUNT];
-        outstanding_bytes[TrafficClass::Foreground.get_priority_index()] = foreground_window_bytes;
+    pub fn new(limit_bytes_per_second: Option<u64>, downlink: Option<Arc<Downlink>>) -> Self {
         CreditIssuer {
-            limit_bytes_per_second,
-            foreground_window_bytes,
-            unannounced_bytes: foreground_window_bytes - INITIAL_CREDIT_BYTES,
-            outstanding_bytes,
+            limit_bytes_per_second: limit_bytes_per_second.map(|limit| limit as f64),
+            downlink,
+            foreground_window_bytes: INITIAL_CREDIT_BYTES,
+            peak_window_bytes: INITIAL_CREDIT_BYTES,
+            unannounced_bytes: 0,
+            has_bulk_datagrams: false,
+            transfer: None,
+            max_transfer_bytes: 0,
+            outstanding_bytes: [INITIAL_CREDIT_BYTES; CLASS_COUNT],
             earned_window_bytes: [INITIAL_CREDIT_BYTES; CLASS_COUNT],
             is_active: PerClass::default(),
             tickets: PerClass::default(),
@@ -75,6 +97,56 @@ impl CreditIssuer {
         self.earned_window_bytes[index] =
             (self.earned_window_bytes[index] + frame_bytes).min(MAX_BACKGROUND_WINDOW_BYTES);
         self.is_active[index] = true;
+        self.has_bulk_datagrams |=
+            header.kind.is_datagram() && header.get_frame_bytes() >= MIN_BULK_DATAGRAM_BYTES;
+        if let Some((_, received_bytes)) = &mut self.transfer {
+            *received_bytes += header.get_frame_bytes();
+        }
+    }
+
+    /// Records bytes that the connection has received from the link.
+    pub fn record_arrival(&self, byte_count: usize) {
+        self.downlink.iter().for_each(|downlink| downlink.record_arrival(byte_count));
+    }
+
+    /// Adapts the foreground credit to the downlink's rate and to the number of its senders.
+    pub fn update_foreground_window(
+        &mut self,
+        decoder: &Decoder,
+        round_trip: Option<Duration>,
+        is_relayed: bool,
+    ) {
+        let limit = self.limit_bytes_per_second.unwrap_or(f64::INFINITY);
+        // Every connection through NATs starts relayed, and most are punched before their first answer.
+        let is_relayed = is_relayed && round_trip.is_some();
+        let window_bytes = match self.downlink.as_ref().filter(|_| !self.has_bulk_datagrams) {
+            Some(downlink) if is_relayed => downlink.get_bytes_per_second() * WIDE_WINDOW_SECONDS,
+            Some(downlink) => downlink.get_bytes_per_second() * FOREGROUND_WINDOW_SECONDS,
+            None => limit * WIDE_WINDOW_SECONDS,
+        };
+        let window_bytes =
+            (window_bytes as isize).clamp(INITIAL_CREDIT_BYTES, UNLIMITED_CREDIT_BYTES);
+        let index = TrafficClass::Foreground.get_priority_index();
+        self.is_active[index] |= window_bytes > self.foreground_window_bytes;
+        self.foreground_window_bytes = window_bytes;
+        if window_bytes - self.peak_window_bytes >= INITIAL_CREDIT_BYTES / 2 {
+            let growth_bytes =
+                window_bytes - mem::replace(&mut self.peak_window_bytes, window_bytes);
+            self.unannounced_bytes += growth_bytes;
+            self.outstanding_bytes[index] += growth_bytes;
+        }
+        // The relays pace relayed senders, whose rate therefore says little about the downlink.
+        let is_long = decoder.get_missing_bytes(TrafficClass::Foreground) > CHUNK_BYTES;
+        let Some(downlink) = self.downlink.as_ref().filter(|_| is_long && !is_relayed) else {
+            self.transfer = None;
+            return;
+        };
+        let round_trip = round_trip.unwrap_or(DEFAULT_ROUND_TRIP);
+        let (_, received_bytes) = self.transfer.get_or_insert_with(|| (downlink.add_sender(), 0));
+        // The first sender of a read would otherwise get the shares of those that are about to start.
+        self.max_transfer_bytes = (downlink.compute_share_bytes(round_trip))
+            .saturating_sub(window_bytes as usize)
+            .min(*received_bytes);
     }
 
     /// Appends a `Credit` header to `signals` for each class that needs credit and can be paid for.
@@ -91,7 +163,7 @@ impl CreditIssuer {
                 signals.push(Header { class, call_id, ..Header::new_signal(FrameKind::Credit) });
             }
         };
-        append_grant(TrafficClass::Foreground, std::mem::take(&mut self.unannounced_bytes));
+        append_grant(TrafficClass::Foreground, mem::take(&mut self.unannounced_bytes));
         for (index, class) in TrafficClass::ALL.into_iter().enumerate() {
             if !self.is_active[index] {
                 continue;
@@ -124,7 +196,10 @@ impl CreditIssuer {
     ) -> isize {
         let index = class.get_priority_index();
         let missing_bytes = decoder.get_missing_bytes(class);
-        let max_bytes = (bytes_per_second * MAX_CREDIT_SECONDS) as usize;
+        let max_bytes = match class {
+            TrafficClass::Foreground if self.transfer.is_some() => self.max_transfer_bytes,
+            _ => (bytes_per_second * MAX_CREDIT_SECONDS) as usize,
+        };
         let window_bytes = match class {
             TrafficClass::Foreground => self.foreground_window_bytes,
             _ => ((bytes_per_second * BACKGROUND_WINDOW_SECONDS) as isize)
@@ -149,5 +224,85 @@ impl CreditIssuer {
             }
         }
         granted_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use super::*;
+
+    const LIMIT: u64 = 12_500_000;
+    const PAGE_BYTES: usize = 200_000;
+
+    /// The receiving end of a connection, whose sender has a page to send.
+    struct PageTransfer {
+        issuer: CreditIssuer,
+        decoder: Decoder,
+        granted_bytes: usize,
+        sent_bytes: usize,
+    }
+
+    impl PageTransfer {
+        fn new(downlink: &Arc<Downlink>) -> PageTransfer {
+            let mut transfer = PageTransfer {
+                issuer: CreditIssuer::new(Some(LIMIT), Some(downlink.clone())),
+                decoder: Decoder::default(),
+                granted_bytes: INITIAL_CREDIT_BYTES as usize,
+                sent_bytes: 0,
+            };
+            transfer.collect_grants();
+            transfer
+        }
+
+        fn collect_grants(&mut self) {
+            let (throttle, mut signals) = (Throttle { pacer: None, limit: None }, Vec::new());
+            let context = &mut Context::from_waker(Waker::noop());
+            self.issuer.update_foreground_window(&self.decoder, None, false);
+            self.issuer.poll_grants(context, &throttle, &self.decoder, &mut signals);
+            self.granted_bytes += signals.iter().map(|grant| grant.call_id as usize).sum::<usize>();
+        }
+
+        /// Receives one chunk, if the sender has credit. Returns the bytes that may be in flight.
+        fn receive_chunk(&mut self) -> usize {
+            let get_credit = |this: &Self| this.granted_bytes.min(PAGE_BYTES) - this.sent_bytes;
+            let chunk_bytes = get_credit(self).min(8_000);
+            if chunk_bytes > 0 {
+                self.sent_bytes += chunk_bytes;
+                let header = Header {
+                    class: TrafficClass::Foreground,
+                    chunk_bytes: chunk_bytes as u16,
+                    remaining_bytes: (PAGE_BYTES - self.sent_bytes) as u32,
+                    ..Header::new_signal(FrameKind::Response)
+                };
+                let frame = [&header.encode()[..], &vec![0; chunk_bytes]].concat();
+                self.decoder.decode_frame(&mut &frame[..]).unwrap();
+                self.issuer.record_frame(header);
+                self.collect_grants();
+            }
+            get_credit(self)
+        }
+    }
+
+    #[tokio::test]
+    async fn holders_of_a_read_stay_within_the_buffer_of_a_slow_downlink() {
+        let downlink = Downlink::new(LIMIT);
+        let mut transfers = [(); 11].map(|()| PageTransfer::new(&downlink));
+        for _ in 0..PAGE_BYTES / 4_000 {
+            let flight_bytes: usize = transfers.iter_mut().map(PageTransfer::receive_chunk).sum();
+            // A round trip of 80 ms and a queue of 60 ms, at 25 Mbit/s.
+            assert!(flight_bytes < 437_500, "{flight_bytes}");
+        }
+        assert!(transfers.iter().all(|transfer| transfer.sent_bytes == PAGE_BYTES));
+    }
+
+    #[tokio::test]
+    async fn only_sender_gets_credit_for_its_whole_page_before_half_has_arrived() {
+        let mut transfer = PageTransfer::new(&Downlink::new(LIMIT));
+        while transfer.granted_bytes < PAGE_BYTES {
+            assert!(transfer.receive_chunk() > 0);
+        }
+        assert!(transfer.sent_bytes < PAGE_BYTES / 2, "{}", transfer.sent_bytes);
     }
 }

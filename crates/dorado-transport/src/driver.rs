@@ -211,6 +211,10 @@ impl Driver {
             };
         }
         if read_bytes > 0 {
+            // Relayed bytes are counted by the connection to the relay.
+            if !self.receiver.is_relayed {
+                self.receiver.credit_issuer.record_arrival(read_bytes);
+            }
             let link_bytes = self.overhead.get_link_bytes(read_bytes);
             self.receiver.shared.link_bytes.fetch_add(link_bytes, Ordering::Relaxed);
             self.liveness.record_receive();
@@ -352,8 +356,10 @@ impl Driver {
     /// Appends the signals that are due. They do not wait for the upload limit, so that a throttled
     /// peer is never silent.
     fn append_signals(&mut self, context: &mut Context, status: &Status, batch: &mut Vec<Chunk>) {
+        let is_relayed = self.receiver.is_relayed;
         let Receiver { credit_issuer, decoder, delay_meter, .. } = &mut self.receiver;
         let mut signals = Vec::new();
+        credit_issuer.update_foreground_window(decoder, status.round_trip, is_relayed);
         credit_issuer.poll_grants(context, &self.limiters.download, decoder, &mut signals);
         if let Some(meter) = delay_meter {
             let has_background = batch.iter().any(|chunk| chunk.header.is_paced());

@@ -2,11 +2,13 @@
 //!
 //! [`SocketTransport`] implements [`dorado_net::Transport`] with [`Credentials`] from an [`Invitation`].
 
+mod compression;
 mod connection;
 mod credentials;
 mod credit;
 mod delay;
 mod dial_queue;
+mod downlink;
 mod driver;
 pub mod frame;
 mod invitation;

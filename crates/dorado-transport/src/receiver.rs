@@ -15,6 +15,7 @@ use dorado_core::PeerId;
 use dorado_net::TrafficClass;
 
 use crate::{
+    compression::{decode_message, encode_message},
     connection::Connection,
     credit::CreditIssuer,
     delay::{DelayMeter, DelaySample},
@@ -53,7 +54,10 @@ impl Receiver {
         is_paced: bool,
     ) -> Receiver {
         Receiver {
-            credit_issuer: CreditIssuer::new(shared.options.download_bytes_per_second),
+            credit_issuer: CreditIssuer::new(
+                shared.options.download_bytes_per_second,
+                shared.downlink.clone().filter(|_| is_paced),
+            ),
             shared,
             connection,
             peer,
@@ -78,7 +82,7 @@ impl Receiver {
         Ok(())
     }
 
-    fn handle_frame(&mut self, frame: Frame) -> Result<(), ConnectionError> {
+    fn handle_frame(&mut self, mut frame: Frame) -> Result<(), ConnectionError> {
         let header = frame.header;
         if header.uses_credit() {
             self.credit_issuer.record_frame(header);
@@ -91,6 +95,9 @@ impl Receiver {
             .fetch_add(header.get_frame_bytes() as u64, Ordering::Relaxed);
         if let Some(meter) = self.delay_meter.as_mut().filter(|_| header.is_paced()) {
             meter.record_delivery(header.get_frame_bytes());
+        }
+        if matches!(header.kind, FrameKind::Request | FrameKind::Response) {
+            frame.message = frame.message.map(decode_message).transpose()?;
         }
         match header.kind {
             FrameKind::Request | FrameKind::Service => {
@@ -158,16 +165,19 @@ impl Receiver {
         };
         if header.kind == FrameKind::Service {
             let answer = nat::answer_request(self.shared.clone(), self.peer, self.source, request);
-            tokio::spawn(async move { call.send_answer(answer.await) });
+            tokio::spawn(async move {
+                call.send_answer(answer.await.map(|reply| encode_message(reply, false)))
+            });
             return Ok(());
         }
         let Some(handler) = self.shared.handler.read().clone() else {
             call.send_answer(Err("the peer is not serving requests yet".to_owned()));
             return Ok(());
         };
-        let sender = self.peer;
+        let (sender, is_link_slow) = (self.peer, self.shared.is_link_slow(self.source));
         tokio::spawn(async move {
-            call.send_answer(Ok(handler.handle_request(sender, request).await));
+            let response = handler.handle_request(sender, request).await;
+            call.send_answer(Ok(encode_message(response, is_link_slow)));
         });
         Ok(())
     }

@@ -25,8 +25,10 @@ use tokio::{runtime::Handle, sync::Notify, task::JoinSet, time::Instant};
 
 use crate::{
     Credentials, TransportOptions,
+    compression::encode_message,
     connection::Connection,
     dial_queue::FailureCost,
+    downlink::Downlink,
     driver::Driver,
     frame::FrameKind,
     limiter::RateLimiter,
@@ -54,6 +56,8 @@ pub(crate) struct Shared {
     /// Its rate follows `uplink`.
     pub upload_limiter: Option<Arc<RateLimiter>>,
     pub download_limiter: Option<Arc<RateLimiter>>,
+    /// `None` without a download limit.
+    pub downlink: Option<Arc<Downlink>>,
     pub upload_pacers: Pacers,
     pub download_pacers: Pacers,
     pub nat: Nat,
@@ -81,6 +85,14 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn get_silence_timeout(&self) -> Duration {
         self.silence_history.lock().get_timeout()
+    }
+
+    /// Returns true if messages to `address` are worth compressing. `None` is a path through NATs.
+    pub fn is_link_slow(&self, address: Option<SocketAddr>) -> bool {
+        let is_local = address.is_some_and(|address| address.ip().is_loopback());
+        #[cfg(test)]
+        let is_local = is_local && !self.is_loopback_paced.load(Ordering::Relaxed);
+        self.upload_limiter.is_some() && !is_local
     }
 
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
@@ -143,8 +155,9 @@ impl SocketTransport {
             io::Error::new(error.kind(), format!("cannot listen on {listen}: {error}"))
         })?;
         let local_address = listener.local_addr()?;
+        let upload_limiter = options.upload_bytes_per_second.map(RateLimiter::new);
         let bind_endpoint = || {
-            DirectEndpoint::bind(local_address, &credentials, &options)
+            DirectEndpoint::bind(local_address, &credentials, upload_limiter.clone())
                 .inspect_err(|error| {
                     tracing::warn!("cannot listen on UDP {local_address}, using only TCP: {error}")
                 })
@@ -162,8 +175,9 @@ impl SocketTransport {
             silence_history: Mutex::new(SilenceHistory::new(options.silence_timeout)),
             handler: RwLock::new(None),
             uplink: Uplink::default(),
-            upload_limiter: options.upload_bytes_per_second.map(RateLimiter::new),
+            upload_limiter,
             download_limiter: options.download_bytes_per_second.map(RateLimiter::new),
+            downlink: options.download_bytes_per_second.map(Downlink::new),
             upload_pacers: Pacers::new(UPLOAD_TARGET_MS, options.upload_bytes_per_second),
             download_pacers: Pacers::new(DOWNLOAD_TARGET_MS, options.download_bytes_per_second),
             nat: Nat::new(local_address, options.advertised_address),
@@ -244,6 +258,7 @@ impl Transport for SocketTransport {
         request: Bytes,
         progress: Option<Progress>,
     ) -> BoxFuture<'static, Result<Bytes, CallError>> {
+        let request = encode_message(request, self.shared.is_link_slow(Some(destination.address)));
         let call = self.shared.use_connection(destination, class, |connection| {
             connection.submit_call(FrameKind::Request, class, request, progress)
         });

@@ -1,7 +1,7 @@
 //! Dials a peer at its own address or at its relay's.
 //!
 //! A contact does not say which of the two its address is: the peer that answers shows it. A target
-//! behind a NAT dials a reachable dialler back over TCP. Otherwise the two use QUIC.
+//! behind a NAT dials a reachable dialler back. Otherwise the two use QUIC through the relay.
 
 use std::{
     net::{SocketAddr, UdpSocket},

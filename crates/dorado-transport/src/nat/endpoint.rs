@@ -18,7 +18,6 @@ use iroh::{
         transports::{PathSelection, PathSelectionContext, PathSelector},
     },
 };
-use noq_proto::congestion::CubicConfig;
 
 use super::{
     datagrams::{RelayTransport, encode_address},
@@ -27,7 +26,7 @@ use super::{
 use crate::{
     listener::{HandshakeSlot, run_accepted_session},
     liveness::apply_timeout,
-    quic::QuicStream,
+    quic::{JumpStartFactory, QuicStream},
     socket::Socket,
     tls::{ConnectionError, Session},
     transport::Shared,
@@ -37,8 +36,6 @@ const STREAM_PROTOCOL: &[u8] = b"dorado-stream/1";
 /// The unacknowledged and unsent bytes of a connection: 25 Mbit/s at a round trip of 160 ms. More
 /// would move the backlog out of the outbox, where priorities apply.
 const WINDOW_BYTES: u32 = 512 << 10;
-/// Saves two round trips of slow start. QUIC spreads it over one, so at 80 ms it is 7 Mbit/s.
-const INITIAL_WINDOW_BYTES: u64 = 56 << 10;
 
 pub(super) struct QuicEndpoint(pub Endpoint);
 
@@ -85,8 +82,7 @@ impl QuicEndpoint {
     }
 
     async fn start(shared: &Arc<Shared>) -> io::Result<QuicEndpoint> {
-        let mut congestion = CubicConfig::default();
-        congestion.initial_window(INITIAL_WINDOW_BYTES);
+        let congestion = JumpStartFactory { upload_limiter: shared.upload_limiter.clone() };
         // `ack_frequency_config` must stay unset: noq 1.7 writes that frame without checking that the
         // packet has room, and panics. See `journal/dependency-audit.md`.
         let transport_config = QuicTransportConfig::builder()

@@ -1,73 +1,93 @@
-//! CUBIC, with a first window that fills the path at once.
+//! CUBIC, with a window that fills the path at once and no reaction to random loss.
 //!
-//! The handshake measures the round trip. The first window is that time at the peer's *start rate*,
-//! and QUIC paces it over the round trip. The upload limit and the receiver's credit bound what is
-//! written, so the window does not override either. The start rate is shared by all connections:
-//! a loss in a first window halves it, and a full first window without loss raises it. So a link that
-//! is slower than its configured limit is not overrun by every new connection.
+//! Without congestion, the window is at least 1.5 round trips at the rate of the upload limiter, so
+//! neither a new nor an idle connection has a slow start. That limiter and the receiver's credit keep
+//! the queues of the two access links short, for all connections together.
+//!
+//! Other bottlenecks show as several lost packets in one round trip. The window then falls to what
+//! the path has carried, and CUBIC alone controls it until the congestion has ended. Without an
+//! upload limit, a single loss with a queue is congestion too. See `journal/transport-congestion.md`.
 
 use std::{
     any::Any,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+    fmt,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use noq::congestion::{Controller, ControllerFactory, ControllerMetrics, CubicConfig};
 use noq_proto::RttEstimator;
 
-use super::MAX_UPLOAD_BYTES_PER_SECOND;
+use crate::limiter::RateLimiter;
 
-/// The start rate of a peer without an upload limit, until it has learned one: 5 Mbit/s.
-const DEFAULT_BYTES_PER_SECOND: u64 = 625_000;
-/// At this rate, the first window is the standard one for any round trip up to 100 ms.
-const MIN_BYTES_PER_SECOND: u64 = 120_000;
+/// The rate of the first window without an upload limit: 5 Mbit/s.
+const DEFAULT_BYTES_PER_SECOND: f64 = 625_000.0;
+/// The round trip of a path before its first acknowledgement.
+const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(50);
 /// The standard first window (RFC 9002, section 7.2).
-const MIN_WINDOW_BYTES: u64 = 12_000;
-const MAX_WINDOW_BYTES: u64 = 512 << 10;
-/// A first window without loss raises the start rate by the inverse of this.
-const INCREASE_DIVISOR: u64 = 8;
+const STANDARD_WINDOW_BYTES: u64 = 12_000;
+const MAX_FIRST_WINDOW_BYTES: u64 = 1 << 20;
+/// The first window in round trips. Acknowledgements may wait in queues.
+const FIRST_WINDOW_ROUND_TRIPS: f64 = 1.5;
+/// Congestion has ended when it has not recurred for this long.
+const CONGESTION_MEMORY: Duration = Duration::from_secs(1);
+/// Without an upload limit, a loss with this queueing delay is congestion.
+const MIN_QUEUE_DELAY: Duration = Duration::from_millis(25);
+/// The losses of one round trip are congestion if they reach both these packets and the bytes in
+/// flight divided by `LOSS_DIVISOR`.
+const MIN_LOST_PACKET_COUNT: u64 = 3;
+const LOSS_DIVISOR: u64 = 40;
+/// The most by which one round trip's losses divide the window. A short flight says little about it.
+const MAX_REDUCTION_DIVISOR: u64 = 8;
+/// The pacing rate in windows for each shortest round trip (RFC 9002, section 7.7).
+const PACING_GAIN: f64 = 1.25;
+/// What CUBIC leaves of its window at a loss (RFC 9438, section 4.6).
+const CUBIC_BETA: f64 = 0.7;
 
-#[derive(Debug)]
-pub(super) struct JumpStartFactory {
-    bytes_per_second: AtomicU64,
-    max_bytes_per_second: u64,
+/// Builds the controller of each path.
+pub(crate) struct JumpStartFactory {
+    pub upload_limiter: Option<Arc<RateLimiter>>,
 }
 
-impl JumpStartFactory {
-    pub fn new(upload_bytes_per_second: Option<u64>) -> Arc<JumpStartFactory> {
-        let clamp_rate = |rate: u64| rate.clamp(MIN_BYTES_PER_SECOND, MAX_UPLOAD_BYTES_PER_SECOND);
-        let limit = upload_bytes_per_second.map(clamp_rate);
-        Arc::new(JumpStartFactory {
-            bytes_per_second: limit.unwrap_or(DEFAULT_BYTES_PER_SECOND).into(),
-            max_bytes_per_second: limit.unwrap_or(MAX_UPLOAD_BYTES_PER_SECOND),
-        })
+impl fmt::Debug for JumpStartFactory {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.debug_struct("JumpStartFactory").finish_non_exhaustive()
     }
 }
 
 impl ControllerFactory for JumpStartFactory {
     fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
-        let cubic = build_cubic(MIN_WINDOW_BYTES, now, mtu);
-        Box::new(JumpStart { factory: self, cubic, mtu, phase: Phase::Handshake })
+        let mut controller = JumpStart {
+            factory: self,
+            cubic: build_cubic(STANDARD_WINDOW_BYTES, now, mtu),
+            mtu,
+            first_window_bytes: 0,
+            min_round_trip: None,
+            queue_delay: Duration::ZERO,
+            flight_bytes: 0,
+            peak_flight_bytes: 0,
+            congested_at: None,
+            filled_at: now,
+            loss_round: None,
+        };
+        controller.update_first_window();
+        Box::new(controller)
     }
 }
 
 fn build_cubic(window_bytes: u64, now: Instant, mtu: u16) -> Box<dyn Controller> {
     let mut config = CubicConfig::default();
-    config.initial_window(window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES));
+    config.initial_window(window_bytes);
     Arc::new(config).build(now, mtu)
 }
 
+/// The losses among the packets that were in flight at `started_at`.
 #[derive(Clone, Copy, Debug)]
-enum Phase {
-    /// The round trip is not known yet.
-    Handshake,
-    /// Less than the first window has been acknowledged.
-    FirstWindow { bytes_per_second: u64, acknowledged_bytes: u64 },
-    /// CUBIC alone controls the window.
-    Steady,
+struct LossRound {
+    started_at: Instant,
+    window_bytes: u64,
+    flight_bytes: u64,
+    lost_bytes: u64,
 }
 
 #[derive(Debug)]
@@ -75,42 +95,58 @@ struct JumpStart {
     factory: Arc<JumpStartFactory>,
     cubic: Box<dyn Controller>,
     mtu: u16,
-    phase: Phase,
+    first_window_bytes: u64,
+    min_round_trip: Option<Duration>,
+    queue_delay: Duration,
+    flight_bytes: u64,
+    /// The most bytes in flight since the last loss round, or since none were in flight.
+    peak_flight_bytes: u64,
+    /// The last congestion, while CUBIC alone controls the window.
+    congested_at: Option<Instant>,
+    /// When the window was last half full.
+    filled_at: Instant,
+    loss_round: Option<LossRound>,
 }
 
 impl JumpStart {
-    /// Returns true if the acknowledgement belongs to the handshake or to the first window.
-    fn advance_phase(&mut self, now: Instant, round_trip: Duration, byte_count: u64) -> bool {
-        let JumpStartFactory { bytes_per_second: start_rate, max_bytes_per_second } =
-            &*self.factory;
-        match &mut self.phase {
-            Phase::Handshake => {
-                let bytes_per_second = start_rate.load(Ordering::Relaxed);
-                let window_bytes = bytes_per_second as f64 * round_trip.as_secs_f64();
-                self.cubic = build_cubic(window_bytes as u64, now, self.mtu);
-                self.phase = Phase::FirstWindow { bytes_per_second, acknowledged_bytes: 0 };
-            }
-            Phase::FirstWindow { bytes_per_second, acknowledged_bytes } => {
-                *acknowledged_bytes += byte_count;
-                if *acknowledged_bytes >= self.cubic.initial_window() {
-                    let rate = *bytes_per_second + *bytes_per_second / INCREASE_DIVISOR;
-                    // Another connection may have lowered the rate since this one read it.
-                    let _ = start_rate.compare_exchange(
-                        *bytes_per_second,
-                        rate.min(*max_bytes_per_second),
-                        Ordering::Relaxed,
-                        Ordering::Relaxed,
-                    );
-                    self.phase = Phase::Steady;
-                }
-            }
-            Phase::Steady => return false,
+    fn update_first_window(&mut self) {
+        let limiter = self.factory.upload_limiter.as_ref();
+        let rate = limiter.map_or(DEFAULT_BYTES_PER_SECOND, |limit| limit.get_bytes_per_second());
+        let seconds = self.min_round_trip.unwrap_or(DEFAULT_ROUND_TRIP).as_secs_f64();
+        self.first_window_bytes = ((rate * seconds * FIRST_WINDOW_ROUND_TRIPS) as u64)
+            .clamp(STANDARD_WINDOW_BYTES, MAX_FIRST_WINDOW_BYTES);
+    }
+
+    fn record_round_trip(&mut self, now: Instant, round_trip: Duration) {
+        self.min_round_trip = Some(self.min_round_trip.map_or(round_trip, |t| t.min(round_trip)));
+        self.update_first_window();
+        if self.congested_at.is_none() && self.cubic.window() < self.first_window_bytes {
+            self.cubic = build_cubic(self.first_window_bytes, now, self.mtu);
         }
-        true
     }
 }
 
 impl Controller for JumpStart {
+    fn on_packet_sent(&mut self, now: Instant, byte_count: u16, _packet_number: u64) {
+        if self.congested_at.is_some_and(|time| now - time > CONGESTION_MEMORY) {
+            // A busy connection returns to the first window by slow start, and an idle one at once.
+            let is_busy = now - self.filled_at < CONGESTION_MEMORY;
+            let is_small = self.cubic.window() < self.first_window_bytes;
+            if is_small {
+                self.cubic = build_cubic(self.cubic.window(), now, self.mtu);
+            }
+            self.congested_at = (is_busy && is_small).then_some(now);
+        }
+        if self.flight_bytes == 0 {
+            self.peak_flight_bytes = 0;
+        }
+        self.flight_bytes += u64::from(byte_count);
+        self.peak_flight_bytes = self.peak_flight_bytes.max(self.flight_bytes);
+        if 2 * self.flight_bytes >= self.window() {
+            self.filled_at = now;
+        }
+    }
+
     fn on_ack(
         &mut self,
         now: Instant,
@@ -120,10 +156,14 @@ impl Controller for JumpStart {
         is_app_limited: bool,
         round_trip: &RttEstimator,
     ) {
-        // The window does not grow before the first one has proved that the path carries it.
-        if !self.advance_phase(now, now - sent, byte_count) {
-            self.cubic.on_ack(now, sent, byte_count, packet_number, is_app_limited, round_trip);
-        }
+        self.queue_delay = round_trip.get().saturating_sub(round_trip.min());
+        self.record_round_trip(now, now - sent);
+        let is_unused = is_app_limited || 2 * self.peak_flight_bytes < self.window();
+        self.cubic.on_ack(now, sent, byte_count, packet_number, is_unused, round_trip);
+    }
+
+    fn on_end_acks(&mut self, _: Instant, flight_bytes: u64, _: bool, _: Option<u64>) {
+        self.flight_bytes = flight_bytes;
     }
 
     fn on_congestion_event(
@@ -135,17 +175,34 @@ impl Controller for JumpStart {
         lost_bytes: u64,
         packet_number: u64,
     ) {
-        if let Phase::FirstWindow { bytes_per_second, .. } = self.phase {
-            let rate = (bytes_per_second / 2).max(MIN_BYTES_PER_SECOND);
-            self.factory.bytes_per_second.fetch_min(rate, Ordering::Relaxed);
-            self.cubic = build_cubic(self.cubic.initial_window() / 2, now, self.mtu);
+        let window_bytes = self.window();
+        self.loss_round.take_if(|round| sent > round.started_at);
+        let round = self.loss_round.get_or_insert_with(|| {
+            let peak_bytes = std::mem::take(&mut self.peak_flight_bytes);
+            let flight_bytes = peak_bytes.max(self.flight_bytes).min(window_bytes);
+            LossRound { started_at: now, window_bytes, flight_bytes, lost_bytes: 0 }
+        });
+        round.lost_bytes += lost_bytes;
+        self.flight_bytes = self.flight_bytes.saturating_sub(lost_bytes);
+        let is_heavy = round.lost_bytes > (MIN_LOST_PACKET_COUNT - 1) * u64::from(self.mtu)
+            && round.lost_bytes >= round.flight_bytes / LOSS_DIVISOR;
+        let has_queue =
+            self.queue_delay >= MIN_QUEUE_DELAY && self.factory.upload_limiter.is_none();
+        if is_persistent || is_ecn || is_heavy || has_queue {
+            let carried_bytes = round.flight_bytes.saturating_sub(round.lost_bytes);
+            let full_bytes = round.flight_bytes.min((carried_bytes as f64 / CUBIC_BETA) as u64);
+            let min_bytes =
+                (round.window_bytes / MAX_REDUCTION_DIVISOR).max(STANDARD_WINDOW_BYTES / 2);
+            // The event makes the new CUBIC leave slow start, and multiplies its window by beta.
+            self.cubic = build_cubic(full_bytes.max(min_bytes), now, self.mtu);
+            self.cubic.on_congestion_event(now, sent, is_persistent, is_ecn, 0, packet_number);
+            self.congested_at = Some(now);
         }
-        self.phase = Phase::Steady;
-        self.cubic.on_congestion_event(now, sent, is_persistent, is_ecn, lost_bytes, packet_number);
     }
 
+    /// Packets that have changed relays arrive out of order, and seem lost.
     fn on_spurious_congestion_event(&mut self) {
-        self.cubic.on_spurious_congestion_event();
+        (self.congested_at, self.loss_round) = (None, None);
     }
 
     fn on_mtu_update(&mut self, mtu: u16) {
@@ -154,23 +211,29 @@ impl Controller for JumpStart {
     }
 
     fn window(&self) -> u64 {
-        self.cubic.window()
+        match self.congested_at {
+            Some(_) => self.cubic.window(),
+            None => self.cubic.window().max(self.first_window_bytes),
+        }
     }
 
+    /// QUIC's own pacing uses the smoothed round trip, which one stall inflates for seconds.
     fn metrics(&self) -> ControllerMetrics {
-        self.cubic.metrics()
+        let mut metrics = self.cubic.metrics();
+        metrics.congestion_window = self.window();
+        let paced_bytes = PACING_GAIN * self.window() as f64;
+        metrics.pacing_rate =
+            self.min_round_trip.map(|time| (paced_bytes / time.as_secs_f64().max(1e-4)) as u64);
+        metrics
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(JumpStart {
-            factory: self.factory.clone(),
-            cubic: self.cubic.clone_box(),
-            ..*self
-        })
+        let (factory, cubic) = (self.factory.clone(), self.cubic.clone_box());
+        Box::new(JumpStart { factory, cubic, ..*self })
     }
 
     fn initial_window(&self) -> u64 {
-        self.cubic.initial_window()
+        self.first_window_bytes
     }
 
     fn into_any(self: Box<Self>) -> Box<dyn Any> {
@@ -183,33 +246,67 @@ mod tests {
     use super::*;
 
     const ROUND_TRIP: Duration = Duration::from_millis(80);
+    const PACKET_BYTES: u16 = 1200;
+    const LIMIT: Option<u64> = Some(2_500_000);
+    const FIRST_WINDOW_BYTES: u64 = 300_000;
 
-    fn complete_handshake(factory: &Arc<JumpStartFactory>) -> JumpStart {
-        let controller = factory.clone().build(Instant::now(), 1200);
-        let mut controller: JumpStart = *controller.into_any().downcast().unwrap();
-        assert_eq!(controller.window(), MIN_WINDOW_BYTES);
-        controller.advance_phase(Instant::now(), ROUND_TRIP, 1200);
+    /// Returns a controller that has sent `packet_count` packets after its handshake.
+    fn send_first_flight(limit: Option<u64>, packet_count: u64, now: Instant) -> JumpStart {
+        let factory = Arc::new(JumpStartFactory { upload_limiter: limit.map(RateLimiter::new) });
+        let mut controller: JumpStart =
+            *factory.build(now, PACKET_BYTES).into_any().downcast().unwrap();
+        controller.record_round_trip(now, ROUND_TRIP);
+        (0..packet_count).for_each(|index| controller.on_packet_sent(now, PACKET_BYTES, index));
         controller
     }
 
+    /// Loses `packet_count` packets of the flight that was sent at `sent`. Returns the window.
+    fn lose_packets(controller: &mut JumpStart, packet_count: u64, sent: Instant) -> u64 {
+        let lost_bytes = packet_count * u64::from(PACKET_BYTES);
+        controller.on_congestion_event(sent + ROUND_TRIP, sent, false, false, lost_bytes, 1);
+        controller.on_end_acks(sent + ROUND_TRIP, 0, true, None);
+        controller.window()
+    }
+
     #[test]
-    fn first_window_is_one_round_trip_at_the_upload_limit() {
-        for (limit, expected) in [(Some(2_500_000), 200_000), (None, 50_000), (Some(1), 12_000)] {
-            assert_eq!(complete_handshake(&JumpStartFactory::new(limit)).window(), expected);
+    fn first_window_follows_the_upload_limit() {
+        for (limit, expected) in [(LIMIT, FIRST_WINDOW_BYTES), (None, 75_000), (Some(1), 12_000)] {
+            assert_eq!(send_first_flight(limit, 0, Instant::now()).window(), expected);
         }
     }
 
     #[test]
-    fn loss_in_a_first_window_halves_the_next_and_success_restores_it_up_to_the_limit() {
-        let (factory, now) = (JumpStartFactory::new(Some(2_500_000)), Instant::now());
-        let mut controller = complete_handshake(&factory);
-        controller.on_congestion_event(now, now, false, false, 1200, 1);
-        assert!(controller.window() < 100_000, "{}", controller.window());
-        let windows = Vec::from_iter((0..8).map(|_| {
-            let mut controller = complete_handshake(&factory);
-            controller.advance_phase(now, ROUND_TRIP, controller.window());
-            controller.window()
-        }));
-        assert_eq!((windows[0], windows[1], windows[7]), (100_000, 112_500, 200_000));
+    fn random_loss_reduces_the_window_only_with_a_queue_and_no_limit() {
+        for (queue_delay, limit, expected) in [
+            (Duration::ZERO, None, 75_000),
+            (ROUND_TRIP, LIMIT, FIRST_WINDOW_BYTES),
+            (ROUND_TRIP, None, 52_500),
+        ] {
+            let now = Instant::now();
+            let controller = &mut JumpStart { queue_delay, ..send_first_flight(limit, 200, now) };
+            assert!(lose_packets(controller, 2, now).abs_diff(expected) <= 1, "{controller:?}");
+        }
+    }
+
+    #[test]
+    fn lost_short_flight_leaves_a_usable_window_and_pacing_rate() {
+        let now = Instant::now();
+        let controller = &mut send_first_flight(LIMIT, 3, now);
+        assert!(lose_packets(controller, 3, now).abs_diff(26_250) <= 1, "{controller:?}");
+        assert!(controller.metrics().pacing_rate.is_some_and(|rate| rate > 400_000));
+    }
+
+    #[test]
+    fn heavy_loss_leaves_the_carried_bytes_until_the_connection_has_been_idle() {
+        let now = Instant::now();
+        let controller = &mut send_first_flight(LIMIT, 200, now);
+        assert!(lose_packets(controller, 150, now).abs_diff(60_000) <= 1, "{controller:?}");
+        let mut idle: JumpStart = *controller.clone_box().into_any().downcast().unwrap();
+        let later = now + 2 * CONGESTION_MEMORY;
+        idle.on_packet_sent(later, PACKET_BYTES, 200);
+        assert_eq!(idle.window(), FIRST_WINDOW_BYTES);
+        controller.filled_at = later;
+        controller.on_packet_sent(later, PACKET_BYTES, 200);
+        assert!(controller.window() <= 60_000, "{controller:?}");
     }
 }

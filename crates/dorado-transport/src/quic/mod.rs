@@ -30,10 +30,10 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use self::congestion::JumpStartFactory;
-pub(crate) use self::stream::QuicStream;
+pub(crate) use self::{congestion::JumpStartFactory, stream::QuicStream};
 use crate::{
-    Credentials, TransportOptions,
+    Credentials,
+    limiter::RateLimiter,
     listener::{HandshakeSlot, run_accepted_session},
     liveness::apply_timeout,
     tls::{ConnectionError, Session},
@@ -43,7 +43,7 @@ use crate::{
 const PROTOCOL: &[u8] = b"dorado";
 /// A peer whose TCP handshake is faster is nearby: all the round trips that QUIC saves cost less
 /// than a disk sync.
-const NEARBY_ROUND_TRIP: Duration = Duration::from_millis(3);
+pub(crate) const NEARBY_ROUND_TRIP: Duration = Duration::from_millis(3);
 /// A peer with a higher upload limit, or with none, dials over TCP. A QUIC connection carries only
 /// about twice this rate.
 pub(crate) const MAX_UPLOAD_BYTES_PER_SECOND: u64 = 100_000_000 / 8;
@@ -61,10 +61,10 @@ const SOCKET_BUFFER_BYTES: usize = 2 << 20;
 /// The UDP socket on the port of the TCP listener. Dropping it closes its connections.
 pub(crate) struct DirectEndpoint(Endpoint);
 
-fn build_transport_config(options: &TransportOptions) -> Arc<TransportConfig> {
+fn build_transport_config(upload_limiter: Option<Arc<RateLimiter>>) -> Arc<TransportConfig> {
     let mut config = TransportConfig::default();
     config
-        .congestion_controller_factory(JumpStartFactory::new(options.upload_bytes_per_second))
+        .congestion_controller_factory(Arc::new(JumpStartFactory { upload_limiter }))
         .max_concurrent_bidi_streams(1u32.into())
         .max_concurrent_uni_streams(0u32.into())
         .datagram_receive_buffer_size(None)
@@ -91,11 +91,11 @@ impl DirectEndpoint {
     pub fn bind(
         address: SocketAddr,
         credentials: &Credentials,
-        options: &TransportOptions,
+        upload_limiter: Option<Arc<RateLimiter>>,
     ) -> io::Result<DirectEndpoint> {
         let socket = UdpSocket::bind(address)?;
         socket2::SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
-        let transport_config = build_transport_config(options);
+        let transport_config = build_transport_config(upload_limiter);
 
         let mut tls = rustls::ServerConfig::clone(&credentials.server_config);
         tls.alpn_protocols = vec![PROTOCOL.to_vec()];
@@ -163,11 +163,8 @@ pub(crate) async fn dial_address(
         return std::future::pending().await;
     }
     let credentials = &shared.credentials;
-    // A peer behind a NAT keeps TCP, on which it learns at once that its relay has stopped.
-    let is_public = matches!(
-        shared.nat.get_own_address().reachability,
-        Reachability::Configured | Reachability::Direct
-    );
+    // A peer that is still looking for its address keeps TCP, on which a stopped helper fails at once.
+    let has_address = shared.nat.get_own_address().reachability != Reachability::Unknown;
     let upload_limit = shared.options.upload_bytes_per_second;
     let is_link_slow = upload_limit.is_some_and(|limit| limit <= MAX_UPLOAD_BYTES_PER_SECOND);
     let is_local = address.ip().is_loopback();
@@ -175,7 +172,7 @@ pub(crate) async fn dial_address(
     let tcp_delay = *shared.tcp_dial_delay.lock();
     #[cfg(test)]
     let is_local = is_local && tcp_delay.is_zero();
-    let is_quic_preferred = is_public && is_link_slow && !is_local;
+    let is_quic_preferred = has_address && is_link_slow && !is_local;
     let Some(endpoint) = shared.direct_endpoint.as_ref().filter(|_| is_quic_preferred) else {
         return Session::dial(address, credentials).await;
     };

@@ -3,6 +3,7 @@
 mod access;
 mod background;
 mod calls;
+mod compression;
 mod connection_limits;
 mod delivery;
 mod dials;

@@ -1,0 +1,173 @@
+//! Measures the downlink, which may be slower than the download limit, and divides it among senders.
+//!
+//! The holders of a read answer at once, and together exceed most downlinks. Their bytes then arrive
+//! at the link's rate, so the estimate is the highest recent arrival rate. Their credit together
+//! covers one round trip and a short queue at that rate. Credit is renewed as bytes arrive, so an
+//! estimate that is wrong by a third neither idles the link nor overflows a buffer of 100 ms.
+//! See `journal/transport-downlink.md`.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// The first estimate: 25 Mbit/s. One that is too low costs the first read a round trip, and one
+/// that is too high costs it most of its packets.
+const INITIAL_BYTES_PER_SECOND: f64 = 3_125_000.0;
+/// The queue that the credit of all senders allows in the router.
+const QUEUE_DELAY: Duration = Duration::from_millis(45);
+/// A sample covers at least these bytes and this time.
+const SAMPLE_BYTES: usize = 48 << 10;
+const SAMPLE_TIME: Duration = Duration::from_millis(4);
+/// An arrival after a longer pause starts a new sample.
+const MAX_PAUSE: Duration = Duration::from_millis(30);
+/// A rate counts if this many consecutive samples reach it. A retransmission, or a pause of the
+/// process, releases a burst that inflates one or two.
+const SAMPLE_COUNT: usize = 3;
+/// What a sample leaves of the estimate, while at least `MIN_SENDER_COUNT` connections are sending.
+/// Fewer may be limited by their own uplinks.
+const DECAY: f64 = 0.97;
+const MIN_SENDER_COUNT: usize = 5;
+
+/// The estimator, with no clock. Rates are in bytes per second.
+struct ArrivalMeter {
+    limit: f64,
+    estimate: f64,
+    samples: [f64; SAMPLE_COUNT],
+    sample_started_at: Instant,
+    sample_bytes: usize,
+    last_arrival_at: Instant,
+}
+
+impl ArrivalMeter {
+    fn new(limit: f64, now: Instant) -> ArrivalMeter {
+        ArrivalMeter {
+            limit,
+            estimate: limit.min(INITIAL_BYTES_PER_SECOND),
+            samples: [0.0; SAMPLE_COUNT],
+            sample_started_at: now,
+            sample_bytes: 0,
+            last_arrival_at: now,
+        }
+    }
+
+    fn record_arrival(&mut self, byte_count: usize, sender_count: usize, now: Instant) {
+        if now - std::mem::replace(&mut self.last_arrival_at, now) > MAX_PAUSE {
+            self.samples = [0.0; SAMPLE_COUNT];
+            (self.sample_started_at, self.sample_bytes) = (now, 0);
+            return;
+        }
+        self.sample_bytes += byte_count;
+        let elapsed = now - self.sample_started_at;
+        if self.sample_bytes < SAMPLE_BYTES || elapsed < SAMPLE_TIME {
+            return;
+        }
+        self.samples.rotate_right(1);
+        self.samples[0] = self.sample_bytes as f64 / elapsed.as_secs_f64();
+        (self.sample_started_at, self.sample_bytes) = (now, 0);
+        let rate = self.samples.into_iter().fold(self.limit, f64::min);
+        let decay = if sender_count >= MIN_SENDER_COUNT && rate > 0.0 { DECAY } else { 1.0 };
+        self.estimate = rate.max(decay * self.estimate);
+    }
+}
+
+pub(crate) struct Downlink {
+    meter: Mutex<ArrivalMeter>,
+    sender_count: AtomicUsize,
+}
+
+/// Counts one connection among the senders of long foreground messages, until it is dropped.
+pub(crate) struct SenderGuard(Arc<Downlink>);
+
+impl Drop for SenderGuard {
+    fn drop(&mut self) {
+        self.0.sender_count.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+impl Downlink {
+    pub fn new(limit_bytes_per_second: u64) -> Arc<Downlink> {
+        let meter = Mutex::new(ArrivalMeter::new(limit_bytes_per_second as f64, Instant::now()));
+        Arc::new(Downlink { meter, sender_count: AtomicUsize::new(0) })
+    }
+
+    /// Returns the estimate, which is at most the limit.
+    pub fn get_bytes_per_second(&self) -> f64 {
+        self.meter.lock().estimate
+    }
+
+    /// Records bytes that have crossed the link.
+    pub fn record_arrival(&self, byte_count: usize) {
+        let sender_count = self.sender_count.load(Ordering::Relaxed);
+        self.meter.lock().record_arrival(byte_count, sender_count, Instant::now());
+    }
+
+    pub fn add_sender(self: &Arc<Self>) -> SenderGuard {
+        self.sender_count.fetch_add(1, Ordering::Relaxed);
+        SenderGuard(self.clone())
+    }
+
+    /// Returns the bytes that one sender at a distance of `round_trip` may have in flight.
+    pub fn compute_share_bytes(&self, round_trip: Duration) -> usize {
+        let total_bytes = self.get_bytes_per_second() * (round_trip + QUEUE_DELAY).as_secs_f64();
+        total_bytes as usize / self.sender_count.load(Ordering::Relaxed).max(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIMIT: f64 = 12_500_000.0;
+
+    /// Receives `byte_count` at `rate` after a pause. Returns the estimate in Mbit/s.
+    fn receive_burst(
+        meter: &mut ArrivalMeter,
+        byte_count: usize,
+        rate: f64,
+        senders: usize,
+    ) -> u64 {
+        let mut now = meter.last_arrival_at + Duration::from_secs(1);
+        for _ in 0..byte_count / 1250 {
+            now += Duration::from_secs_f64(1250.0 / rate);
+            meter.record_arrival(1250, senders, now);
+        }
+        (meter.estimate / 125_000.0).round() as u64
+    }
+
+    #[test]
+    fn estimate_rises_within_a_first_flight_and_falls_only_with_many_senders() {
+        let meter = &mut ArrivalMeter::new(LIMIT, Instant::now());
+        assert_eq!(receive_burst(meter, 300_000, 3.0 * LIMIT, 11), 25, "too short to count");
+        assert_eq!(receive_burst(meter, 300_000, LIMIT, 11), 100);
+        assert_eq!(receive_burst(meter, 2_000_000, 3.0 * LIMIT, 11), 100);
+        assert_eq!(receive_burst(meter, 4_000_000, LIMIT / 10.0, 2), 100);
+        assert_eq!(receive_burst(meter, 4_000_000, LIMIT / 10.0, 11), 10);
+    }
+
+    #[test]
+    fn burst_after_a_retransmission_does_not_raise_the_estimate() {
+        let meter = &mut ArrivalMeter::new(LIMIT, Instant::now());
+        let mut now = meter.last_arrival_at;
+        for index in 0..2000 {
+            now += Duration::from_micros(400);
+            meter.record_arrival(if index % 500 == 250 { 400_000 } else { 1250 }, 11, now);
+            assert!(meter.estimate < 1.01 * INITIAL_BYTES_PER_SECOND, "{}", meter.estimate);
+        }
+    }
+
+    #[tokio::test]
+    async fn senders_share_one_round_trip_and_a_queue() {
+        let downlink = Downlink::new(LIMIT as u64);
+        let senders = [(); 5].map(|()| downlink.add_sender());
+        assert_eq!(downlink.compute_share_bytes(Duration::from_millis(80)), 78_125);
+        drop(senders);
+        assert_eq!(downlink.compute_share_bytes(Duration::from_millis(80)), 390_625);
+    }
+}

@@ -1,0 +1,49 @@
+//! The compression of requests and responses.
+
+use super::*;
+use crate::compression::{decode_message, encode_message};
+
+#[tokio::test]
+async fn messages_are_compressed_on_a_slow_link_only_if_they_shrink() {
+    let options =
+        TransportOptions { upload_bytes_per_second: Some(1 << 24), ..create_options(LONG_TIMEOUT) };
+    let client = TestPeer::start_with(options.clone()).await;
+    let server = TestPeer::start_with(options).await;
+    for peer in [&client, &server] {
+        peer.get_shared().is_loopback_paced.store(true, Ordering::Relaxed);
+    }
+    let get_sent_bytes = |peer: &TestPeer| peer.get_counters().sent_bytes[1];
+    for (request, expected_bytes) in [
+        (create_command("echo", 500_000), 1..1000),
+        (create_payload(0, 500_000), 500_000..510_000),
+        // A message that is itself a zstd frame must arrive as that frame.
+        (encode_message(create_command("echo", 500_000), true), 1..1000),
+    ] {
+        let bytes_before = [&client, &server].map(get_sent_bytes);
+        let response = client.send_request(server.destination, request.clone()).await;
+        assert!(response.unwrap() == request);
+        for (peer, bytes_before) in [&client, &server].into_iter().zip(bytes_before) {
+            let sent_bytes = get_sent_bytes(peer) - bytes_before;
+            assert!(expected_bytes.contains(&sent_bytes), "{sent_bytes} not in {expected_bytes:?}");
+        }
+    }
+    let result = client.send_request(server.destination, "oversize").await;
+    assert_error(result, CallError::Refused, "exceeds the limit");
+}
+
+#[test]
+fn oversized_truncated_and_concatenated_payloads_are_errors() {
+    let compress = |length| zstd::bulk::compress(&vec![0; length], 1).unwrap();
+    let largest = compress(MAX_MESSAGE_BYTES);
+    assert_eq!(decode_message(largest.clone().into()).unwrap().len(), MAX_MESSAGE_BYTES);
+    for (payload, expected) in [
+        (compress(MAX_MESSAGE_BYTES + 1), "states no length"),
+        (zstd::stream::encode_all(&[0; 1 << 20][..], 1).unwrap(), "states no length"),
+        (largest[..4].to_vec(), "states no length"),
+        (largest[..largest.len() - 1].to_vec(), "is malformed"),
+        ([compress(10), largest].concat(), "is malformed"),
+    ] {
+        let error = decode_message(payload.into()).map(|message| message.len()).unwrap_err();
+        assert!(error.to_string().contains(expected), "expected {expected:?} in: {error}");
+    }
+}
