@@ -14,10 +14,10 @@ async fn messages_are_compressed_on_a_slow_link_only_if_they_shrink() {
     }
     let get_sent_bytes = |peer: &TestPeer| peer.get_counters().sent_bytes[1];
     for (request, expected_bytes) in [
-        (create_command("echo", 500_000), 1..1000),
+        (Bytes::from(vec![0; 500_000]), 1..1000),
         (create_payload(0, 500_000), 500_000..510_000),
         // A message that is itself a zstd frame must arrive as that frame.
-        (encode_message(create_command("echo", 500_000), true), 1..1000),
+        (encode_message(Bytes::from(vec![0; 500_000]), true), 1..1000),
     ] {
         let bytes_before = [&client, &server].map(get_sent_bytes);
         let response = client.send_request(server.destination, request.clone()).await;

@@ -112,10 +112,10 @@ impl RequestHandler for TestHandler {
     }
 }
 
-/// Returns a request of `length` bytes that starts with `command`.
+/// Returns an incompressible request of `length` bytes that starts with `command`.
 fn create_command(command: &str, length: usize) -> Bytes {
-    let mut request = command.as_bytes().to_vec();
-    request.resize(length, 0);
+    let mut request = [command.as_bytes(), &create_payload(0, length)].concat();
+    request.truncate(length);
     request.into()
 }
 
