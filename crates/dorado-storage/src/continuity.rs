@@ -10,7 +10,7 @@
 //! | Unknown, as for release a979d28 | The lack of an intact mark file |
 //!
 //! The mark file is replaced atomically, and a position is appended to it after each sync of the log.
-//! A power loss can drop or tear a position that was not yet reported as durable, but leaves the header
+//! A power loss can drop or tear the positions in the log's [last page](crate::last_page), but leaves the header
 //! intact and no position ahead of the log.
 //! The anchor file is never written, so its change time can be recorded.
 //!
@@ -284,8 +284,13 @@ impl MarkWriter {
     }
 
     /// Records that the log is durable up to `position`. Without space for another position, it overwrites
-    /// the last one.
-    pub fn write_mark(&mut self, files: &Files, position: LogPosition) -> Result<()> {
+    /// the last one. Unless `must_sync`, a power loss may undo that.
+    pub fn write_mark(
+        &mut self,
+        files: &Files,
+        position: LogPosition,
+        must_sync: bool,
+    ) -> Result<()> {
         let max_length = self.max_length;
         let has_space = |current: &MarkFile| current.length + POSITION_BYTES <= max_length;
         // On a full disk a new file costs blocks of the reserve, which other programs may then take.
@@ -293,7 +298,7 @@ impl MarkWriter {
             && (self.anchor.is_none()
                 || !self.options.is_disk_nearly_full(files.get_available_bytes()?));
         if must_renew || !self.current.as_ref().is_some_and(has_space) {
-            match self.set_up_files(&*files.file_system, position) {
+            match self.set_up_files(files, position) {
                 Err(error) if is_out_of_space(&error) => {}
                 result => result.add_context("write", MARK_NAME)?,
             }
@@ -312,39 +317,44 @@ impl MarkWriter {
             }
             result => result.map(|()| current.length += POSITION_BYTES),
         };
-        // Only a durable position tells a last frame that is corrupt from one that is torn.
-        result.and_then(|()| current.file.sync()).add_context("write", MARK_NAME)
+        result.add_context("write", MARK_NAME)?;
+        // An inherited file may lack the position of the last page, if its process was killed.
+        if must_sync || self.is_inherited {
+            files.count_syncs(1);
+            current.file.sync().add_context("write", MARK_NAME)?;
+        }
+        Ok(())
     }
 
     /// Replaces the mark file, and the anchor file unless it is current.
-    fn set_up_files(
-        &mut self,
-        file_system: &dyn FileSystem,
-        position: LogPosition,
-    ) -> io::Result<()> {
+    fn set_up_files(&mut self, files: &Files, position: LogPosition) -> io::Result<()> {
+        let file_system = &*files.file_system;
         let anchor = match self.anchor {
             Some(anchor) => anchor,
             None => {
                 // The old mark goes first, because it would not match the new anchor.
-                self.replace_mark(file_system, position, FileStamp::default())?;
+                self.replace_mark(files, position, FileStamp::default())?;
                 let file = file_system.create_file(ANCHOR_NAME)?;
                 file.reserve_blocks(RESERVED_BYTES)?;
+                files.count_syncs(2);
                 file.sync()?;
                 file_system.sync_directory()?;
                 *self.anchor.insert(file.get_stamp()?)
             }
         };
-        self.replace_mark(file_system, position, anchor)?;
+        self.replace_mark(files, position, anchor)?;
         self.is_inherited = false;
         Ok(())
     }
 
     fn replace_mark(
         &mut self,
-        file_system: &dyn FileSystem,
+        files: &Files,
         position: LogPosition,
         anchor: FileStamp,
     ) -> io::Result<()> {
+        let file_system = &*files.file_system;
+        files.count_syncs(2);
         let temporary_name = format!("{MARK_NAME}.tmp");
         let file = file_system.create_file(&temporary_name)?;
         file.reserve_blocks(RESERVED_BYTES)?;

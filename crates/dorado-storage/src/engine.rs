@@ -291,10 +291,10 @@ impl Engine {
 
     fn commit_frame(&self, frame: &Frame) -> Result<()> {
         let mut writer = self.log_writer.lock();
-        writer.commit_frame(&self.files, frame)?;
+        let must_sync_mark = writer.commit_frame(&self.files, frame)?;
         let is_unlinked = writer.is_file_unlinked(&self.files)?;
         drop(writer);
-        self.mark_writer.lock().write_mark(&self.files, frame.get_end())?;
+        self.mark_writer.lock().write_mark(&self.files, frame.get_end(), must_sync_mark)?;
         let mut log = self.log.lock();
         if is_unlinked {
             let file = UnlinkedLogFile {

@@ -323,6 +323,11 @@ impl Files {
         self.file_system.get_available_bytes().add_context("get the free space of", "the disk")
     }
 
+    /// Counts syncs that did not go through the other methods.
+    pub fn count_syncs(&self, sync_count: u64) {
+        self.sync_count.fetch_add(sync_count, Relaxed);
+    }
+
     pub fn get_sync_count(&self) -> u64 {
         self.sync_count.load(Relaxed)
     }

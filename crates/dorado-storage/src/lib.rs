@@ -20,6 +20,7 @@ mod error;
 mod file_system;
 mod files;
 mod frame;
+mod last_page;
 mod late_reads;
 mod log;
 mod loss;

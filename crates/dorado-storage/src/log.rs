@@ -18,6 +18,7 @@ use crate::{
     error::{IoContext, Result, is_out_of_space},
     files::{FileId, Files, PAGE_BYTES},
     frame::{Frame, HEADER_BYTES, Header, compute_tag},
+    last_page::is_damage_evident,
 };
 
 /// The position at which the next frame starts.
@@ -210,8 +211,8 @@ impl LogWriter {
             || !files.file_system.has_file(&id.to_string()).add_context("look up", id)?)
     }
 
-    /// Makes `frame` durable.
-    pub fn commit_frame(&mut self, files: &Files, frame: &Frame) -> Result<()> {
+    /// Makes `frame` durable. Returns true if only a durable mark would reveal its corruption.
+    pub fn commit_frame(&mut self, files: &Files, frame: &Frame) -> Result<bool> {
         let id = FileId::LogFile(frame.log_file_id);
         if frame.log_file_id != self.tail.log_file_id {
             // The trim only frees space, and a damaged log file must not prevent its successor.
@@ -221,18 +222,24 @@ impl LogWriter {
             files.sync_directory()?;
         }
         let end = frame.offset + frame.get_length();
+        let page_bytes = self.options.allocation_unit_bytes;
+        let extends_file = end + HEADER_BYTES > self.file_bytes;
         if end > frame.offset {
             let mut contents = frame.encode(self.salt);
-            if end + HEADER_BYTES > self.file_bytes {
+            if extends_file {
                 // A sync that changes no file metadata is faster, so zeros are written ahead,
                 // unless frames are so large that few would benefit.
                 let preallocation_bytes = self.options.get_preallocation_bytes();
                 let should_preallocate = frame.get_length() < preallocation_bytes / 4
                     && !self.options.is_disk_nearly_full(files.get_available_bytes()?);
-                let zero_bytes =
-                    HEADER_BYTES + if should_preallocate { preallocation_bytes } else { 0 };
-                contents.resize(contents.len() + zero_bytes as usize, 0);
-                self.file_bytes = end + zero_bytes;
+                let min_bytes = end + HEADER_BYTES;
+                self.file_bytes =
+                    min_bytes + if should_preallocate { preallocation_bytes } else { 0 };
+                // No frame within one page then extends a preallocated file.
+                if page_bytes > HEADER_BYTES {
+                    self.file_bytes = min_bytes.max(self.file_bytes - self.file_bytes % page_bytes);
+                }
+                contents.resize((self.file_bytes - frame.offset) as usize, 0);
             }
             self.write_at_tail(frame.offset, &contents).add_context("write", id)?;
             files.sync_file(id, &*self.file)?;
@@ -247,7 +254,8 @@ impl LogWriter {
         if files.reserve.is_disk_exhausted.load(Relaxed) && self.file_bytes > end + HEADER_BYTES {
             self.trim_log_file()?;
         }
-        self.write_end_marker()
+        self.write_end_marker()?;
+        Ok(extends_file || !is_damage_evident(frame.offset, end, page_bytes))
     }
 
     /// Writes `data` at `offset`, where `tail_page` ends. To change a part of a page that is not cached,

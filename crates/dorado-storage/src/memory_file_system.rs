@@ -259,6 +259,19 @@ impl MemoryFileSystem {
         self.crash_with(seed, |inode, random| inode.lose_blocks(random, block_bytes, &stale_files));
     }
 
+    /// Like [`crash_by_blocks`](Self::crash_by_blocks), on a file system that exposes no data of other files.
+    pub fn crash_by_zeroed_blocks(&self, seed: u64, block_bytes: usize) {
+        self.crash_with(seed, |inode, random| inode.lose_blocks(random, block_bytes, &[]));
+    }
+
+    /// Simulates a power loss that drops every unsynced change to the contents of files.
+    pub fn lose_unsynced_changes(&self) {
+        self.crash_with(0, |inode, _| {
+            inode.changes.clear();
+            inode.contents.clone_from(&inode.durable_contents);
+        });
+    }
+
     fn crash_with(&self, seed: u64, lose_changes: impl Fn(&mut Inode, &mut Random)) {
         self.kill_process();
         let disk = &mut *self.disk.lock();

@@ -11,7 +11,7 @@ use crate::{
     continuity::{FileEvidence, LogPosition, MARK_NAME, MarkWriter, Rollback},
     error::{IoContext, Result},
     files::{FileId, Files, Listing, list_log_files},
-    frame::Record,
+    frame::{HEADER_BYTES, Record},
     log::{LogQueue, LogTail, LogWriter},
     manifest::{Checkpoint, MANIFEST_NAME, Manifest},
     quarantine::has_quarantined_table,
@@ -100,11 +100,11 @@ pub fn recover_store(
     // A backup that is copied over a directory leaves the log files of the later state there.
     let may_be_overlaid = is_copy || is_manifest_copied;
     let mut has_leftover_log_files = false;
-    let (mut state, tail, extent) = match replay_state(files, &manifest, &log_files) {
+    let (mut state, tail, extent) = match replay_state(files, options, &manifest, &log_files) {
         Err(StoreError::Damaged(_)) if may_be_overlaid => {
             let last_id = find_last_contiguous_log_file(files, &manifest, &log_files)?;
             has_leftover_log_files = !log_files.split_off(&(last_id + 1)).is_empty();
-            replay_state(files, &manifest, &log_files)?
+            replay_state(files, options, &manifest, &log_files)?
         }
         result => result?,
     };
@@ -114,7 +114,7 @@ pub fn recover_store(
     if is_existing_store && (is_copy || marked_position.is_none_or(|end| end > position)) {
         files.file_system.sync_device().add_context("sync", "the file system")?;
     }
-    let rollback = match has_leftover_log_files {
+    let rollback = match has_leftover_log_files || extent.has_damaged_frame {
         true => Some(Rollback::Truncated),
         false => evidence.find_rollback(position),
     };
@@ -135,6 +135,10 @@ pub fn recover_store(
     state.manifest_bytes = contents.len() as u64;
     let file_bytes = remove_unused_files(files, options, &manifest, &log_files, &listing)?;
     state.file_bytes = (file_bytes + mark_writer.get_max_file_bytes()).into();
+    // This position keeps the evidence that `repair_tail` removes, until the rollback record is durable.
+    if extent.has_damaged_frame {
+        mark_writer.write_mark(files, LogPosition { offset: tail.offset + 1, ..position }, true)?;
+    }
     let mut log_writer = LogWriter::open(files, manifest.salt, options.clone(), tail)?;
     repair_tail(files, &mut log_writer, &extent)?;
     log_files.remove(&tail.log_file_id);
@@ -142,7 +146,7 @@ pub fn recover_store(
         LogQueue::new(tail, log_files, manifest.checkpoint.first_log_file_id, options.clone());
     // Otherwise a crash during the first commit of a new store would make it count as a copy.
     if marked_position.is_none() && rollback.is_none() {
-        mark_writer.write_mark(files, position)?;
+        mark_writer.write_mark(files, position, true)?;
     }
     Ok(Recovered {
         manifest,
@@ -158,21 +162,25 @@ pub fn recover_store(
 /// Returns the state after the frames of `log_files`, and the tail and extent of the last one.
 fn replay_state(
     files: &Files,
+    options: &StoreOptions,
     manifest: &Manifest,
     log_files: &BTreeMap<u64, u64>,
 ) -> Result<(State, LogTail, LogFileExtent)> {
     let mut state = load_state(files, manifest)?;
     let mut cache = BlockCache::default();
-    let (tail, extent) = replay_log(files, manifest, log_files, &mut |record| match record {
-        Record::Row { key, body } => {
-            let old_body = state.copy_body(files, key, &mut cache)?;
-            state.apply_row(key, &old_body, body.into(), 0)
-        }
-        Record::Metadata { name, value } => {
-            state.apply_metadata(name, value);
-            Ok(())
-        }
-    })?;
+    let (tail, extent) =
+        replay_log(files, manifest, log_files, options.allocation_unit_bytes, &mut |record| {
+            match record {
+                Record::Row { key, body } => {
+                    let old_body = state.copy_body(files, key, &mut cache)?;
+                    state.apply_row(key, &old_body, body.into(), 0)
+                }
+                Record::Metadata { name, value } => {
+                    state.apply_metadata(name, value);
+                    Ok(())
+                }
+            }
+        })?;
     Ok((state, tail, extent))
 }
 
@@ -223,14 +231,22 @@ fn repair_tail(files: &Files, writer: &mut LogWriter, extent: &LogFileExtent) ->
     let id = FileId::LogFile(writer.tail.log_file_id);
     let file = &*writer.file;
     // An end marker proves that the frames were synced.
-    if !extent.has_end_marker && file.get_length().add_context("read", id)? > 0 {
+    let length = file.get_length().add_context("read", id)?;
+    if !extent.has_end_marker && length > 0 {
         // After a failed sync, the page cache can hold data that it will not write again, and
         // can evict it at any time, so the frame is not read a second time.
         let frame = &extent.unsynced_frame;
         if !frame.is_empty() {
             file.write_at(extent.end - frame.len() as u64, frame).add_context("write", id)?;
         }
-        file.set_length(extent.end).add_context("truncate", id)?;
+        // No part of these steps may look like a damaged frame to the next open.
+        let header_end = length.min(extent.end + HEADER_BYTES);
+        let page_end = extent.end.next_multiple_of(writer.options.allocation_unit_bytes);
+        let zeros = vec![0; (page_end.clamp(header_end, length) - extent.end) as usize];
+        if !zeros.is_empty() {
+            file.write_at(extent.end, &zeros).add_context("write", id)?;
+        }
+        file.set_length(header_end).add_context("truncate", id)?;
         files.sync_file(id, file)?;
     }
     writer.write_end_marker()?;

@@ -12,6 +12,7 @@ use crate::{
     error::Result,
     files::{FileId, Files},
     frame::{HEADER_BYTES, Header, Record, compute_tag},
+    last_page::is_frame_damaged,
     log::LogTail,
     manifest::Manifest,
 };
@@ -24,12 +25,14 @@ pub fn replay_log(
     files: &Files,
     manifest: &Manifest,
     log_files: &BTreeMap<u64, u64>,
+    page_bytes: u64,
     visit: &mut RecordVisitor,
 ) -> Result<(LogTail, LogFileExtent)> {
     let first_id = manifest.checkpoint.first_log_file_id;
     let last_id = log_files.keys().fold(first_id, |last_id, id| last_id.max(*id));
     let mut tail = LogTail::default();
     let mut extent = LogFileExtent::default();
+    let mut has_damaged_frame = false;
     for id in first_id..=last_id {
         let file_id = FileId::LogFile(id);
         let length = *log_files
@@ -48,8 +51,12 @@ pub fn replay_log(
             )));
         }
         tail = LogTail { log_file_id: id, offset: extent.end, previous_log_file_end };
+        // The first header of this file confirms the end of the previous one.
+        has_damaged_frame &= extent.previous_log_file_end.is_none();
+        let tag = compute_tag(manifest.salt, id, extent.end);
+        has_damaged_frame |= is_frame_damaged(&extent.rest, extent.end, tag, page_bytes);
     }
-    Ok((tail, extent))
+    Ok((tail, LogFileExtent { has_damaged_frame, ..extent }))
 }
 
 /// Returns the id of the log file after which the next one is missing, or does not continue it.
@@ -129,6 +136,10 @@ pub struct LogFileExtent {
     pub unsynced_frame: Vec<u8>,
     pub end: u64,
     pub has_end_marker: bool,
+    /// The bytes from `end` to the end of the file.
+    rest: Vec<u8>,
+    /// True if a frame that may have been reported as durable is invalid, and no header follows it.
+    pub has_damaged_frame: bool,
     /// From the first header, if that is intact.
     pub previous_log_file_end: Option<u32>,
 }
@@ -170,7 +181,7 @@ impl LogFile<'_> {
         if (1..rest.len()).any(is_header_at) {
             return Err(self.describe_damage(extent.end));
         }
-        Ok(extent)
+        Ok(LogFileExtent { rest, ..extent })
     }
 
     fn read_range(&self, offset: u64, length: u64) -> Result<Vec<u8>> {

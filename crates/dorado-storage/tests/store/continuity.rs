@@ -11,7 +11,7 @@ use dorado_storage::{
 use crate::harness::*;
 
 /// Returns the rollback that the open of `store` recorded, and deletes the record.
-fn take_rollback(store: &TestStore) -> Option<Rollback> {
+pub fn take_rollback(store: &TestStore) -> Option<Rollback> {
     let records = store.store.list_metadata();
     let record = records.into_iter().find(|(name, _)| name == ROLLBACK_RECORD_NAME);
     let mut batch = WriteBatch::default();

@@ -151,7 +151,7 @@ fn invalid_batch_applies_nothing() {
 }
 
 #[test]
-fn queued_batches_share_one_sync() {
+fn queued_batches_share_one_commit() {
     let test = TestStore::open(&MemoryFileSystem::new(), &StoreOptions::default()).unwrap();
     let sync_count = test.store.get_usage().sync_count;
     for number in 0..100 {
@@ -160,7 +160,8 @@ fn queued_batches_share_one_sync() {
     }
     test.runtime.run_until_idle();
     assert!(test.is_durable(100));
-    assert_eq!(test.store.get_usage().sync_count, sync_count + 1);
+    // The log and the mark.
+    assert_eq!(test.store.get_usage().sync_count, sync_count + 2);
 }
 
 #[test]

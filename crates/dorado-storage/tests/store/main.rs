@@ -12,6 +12,7 @@ mod format;
 mod full_disk;
 mod harness;
 mod large_rows;
+mod last_page;
 mod model;
 mod quarantine;
 mod reclamation;

@@ -1,0 +1,122 @@
+//! Small commits take one sync, and their corruption after a power loss is still evident.
+
+use dorado_storage::{FileSystem, MemoryFileSystem, StoreError, StoreOptions};
+
+use crate::{continuity::take_rollback, harness::*};
+
+const PAGE_BYTES: usize = 4096;
+
+fn open_store(disk: &MemoryFileSystem) -> Result<TestStore, StoreError> {
+    TestStore::open(disk, &StoreOptions::default())
+}
+
+/// Returns a disk after `commit_count` small commits and a power loss that keeps only what was synced, with
+/// the name of its log file, and the start and the end of the last frame.
+fn commit_and_lose_power(commit_count: u64) -> (MemoryFileSystem, String, u64, u64) {
+    let disk = MemoryFileSystem::new();
+    let test = open_store(&disk).unwrap();
+    let mut start = 0;
+    for number in 0..commit_count {
+        start = test.store.get_durable_position().offset;
+        test.write_rows(create_rows([number], 25)).unwrap();
+    }
+    let end = test.store.get_durable_position();
+    disk.lose_unsynced_changes();
+    (disk, format!("store-{:08}.log", end.log_file_id), start, end.offset)
+}
+
+/// Asserts that the store either has all `row_count` rows, or knows that it may lack some.
+#[track_caller]
+fn assert_loss_is_evident(disk: &MemoryFileSystem, row_count: u64, context: &str) {
+    match open_store(disk) {
+        Ok(test) if take_rollback(&test).is_none() => {
+            assert_eq!(read_all_rows(&test.store).unwrap().len() as u64, row_count, "{context}")
+        }
+        Ok(_) | Err(StoreError::Damaged(_)) => {}
+        Err(error) => panic!("{context}: {error}"),
+    }
+}
+
+#[test]
+fn small_commit_takes_about_one_sync() {
+    let test = open_store(&MemoryFileSystem::new()).unwrap();
+    let first_count = test.store.get_usage().sync_count;
+    (0..1000).for_each(|number| _ = test.write_rows(create_rows([number], 25)).unwrap());
+    let sync_count = test.store.get_usage().sync_count - first_count;
+    assert!((1000..1100).contains(&sync_count), "{sync_count}");
+}
+
+#[test]
+fn each_corrupt_byte_of_the_last_frame_is_evident_after_a_power_loss() {
+    for commit_count in [2, 3, 20] {
+        let (original, name, start, end) = commit_and_lose_power(commit_count);
+        for offset in start..end {
+            let disk = original.snapshot();
+            assert!(disk.flip_byte(&name, offset));
+            assert_loss_is_evident(&disk, commit_count, &format!("{commit_count}, {offset}"));
+        }
+    }
+}
+
+#[test]
+fn zeroed_sector_or_page_and_truncation_are_evident_after_a_power_loss() {
+    for commit_count in 1..100 {
+        let (original, name, start, end) = commit_and_lose_power(commit_count);
+        for unit_bytes in [512, PAGE_BYTES as u64] {
+            for offset in [start, end - 1].map(|offset| offset - offset % unit_bytes) {
+                let disk = original.snapshot();
+                let file = disk.open_file(&name).unwrap();
+                file.write_at(offset, &vec![0; unit_bytes as usize]).unwrap();
+                assert_loss_is_evident(&disk, commit_count, &format!("{commit_count}, {offset}"));
+            }
+        }
+        for length in [start, start + 1, end - 1] {
+            let disk = original.snapshot();
+            disk.open_file(&name).unwrap().set_length(length).unwrap();
+            assert_loss_is_evident(
+                &disk,
+                commit_count,
+                &format!("{commit_count}, length {length}"),
+            );
+        }
+    }
+}
+
+#[test]
+fn corrupt_frame_stays_evident_through_a_power_loss_at_any_operation_of_the_next_start() {
+    let (original, name, _, end) = commit_and_lose_power(3);
+    assert!(original.flip_byte(&name, end - 1));
+    for operation_count in 0..60 {
+        let disk = original.snapshot();
+        disk.halt_after(operation_count);
+        if let Ok(test) = open_store(&disk) {
+            test.runtime.run_until_idle();
+        }
+        disk.crash(operation_count);
+        assert!(take_rollback(&open_store(&disk).unwrap()).is_some(), "{operation_count}");
+    }
+}
+
+#[test]
+fn power_losses_that_tear_no_page_are_no_rollback() {
+    for operation_count in 0..150 {
+        for seed in 0..4 {
+            let disk = MemoryFileSystem::new();
+            let mut row_count = 0;
+            // The second power loss may interrupt the repair of the first.
+            for operation_count in [operation_count, operation_count % 50] {
+                disk.halt_after(operation_count);
+                if let Ok(test) = open_store(&disk) {
+                    for length in [25, 25, 5000, 25, 900].into_iter().cycle().take(20) {
+                        let result = test.write_rows(create_rows([row_count], length));
+                        row_count += u64::from(result.is_ok_and(|last| test.is_durable(last)));
+                    }
+                }
+                disk.crash_by_zeroed_blocks(8 * operation_count + seed, PAGE_BYTES);
+            }
+            let test = open_store(&disk).unwrap();
+            assert_eq!(take_rollback(&test), None, "{operation_count}, {seed}");
+            assert!(read_all_rows(&test.store).unwrap().len() as u64 >= row_count);
+        }
+    }
+}
