@@ -11,7 +11,7 @@
 **Rejected.** A sync after the reply leaves a window. Syncing the end marker costs as much, and it shares a sector with the
 frame. Judging by zeroed sectors misses a sector that was zeroed later.
 
-**Cost.** Each group commit takes two syncs. A loop of such writes on a busy ext4 took 3.2 to 3.5 ms for each, instead of 1.4
+**Cost.** Each group commit took two syncs, until [small ones were exempted](one-sync-per-commit.md). A loop of such writes on a busy ext4 took 3.2 to 3.5 ms for each, instead of 1.4
 to 1.8 ms.
 
 **Tests.** `continuity::corrupt_last_frame_after_a_power_loss_is_evident` of the store.

@@ -62,6 +62,11 @@ pub trait FileSystem: Send + Sync + 'static {
         None
     }
 
+    /// Returns the size of the aligned blocks that a power loss is expected to leave entirely old or new.
+    fn get_atomic_write_bytes(&self) -> u64 {
+        1
+    }
+
     /// Returns the identity of the machine that has opened the directory, as far as it is known.
     fn get_machine_identity(&self) -> MachineIdentity {
         MachineIdentity::default()
@@ -257,6 +262,10 @@ impl FileSystem for DirectoryFileSystem {
     fn get_location(&self) -> Option<(u64, u32)> {
         let path = self.path.canonicalize().ok()?.into_os_string();
         Some((self.directory.metadata().ok()?.dev(), compute_checksum(path.as_encoded_bytes())))
+    }
+
+    fn get_atomic_write_bytes(&self) -> u64 {
+        crate::files::PAGE_BYTES as u64
     }
 
     fn get_machine_identity(&self) -> MachineIdentity {

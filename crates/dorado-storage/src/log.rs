@@ -222,7 +222,7 @@ impl LogWriter {
             files.sync_directory()?;
         }
         let end = frame.offset + frame.get_length();
-        let page_bytes = self.options.allocation_unit_bytes;
+        let page_bytes = files.file_system.get_atomic_write_bytes();
         let extends_file = end + HEADER_BYTES > self.file_bytes;
         if end > frame.offset {
             let mut contents = frame.encode(self.salt);

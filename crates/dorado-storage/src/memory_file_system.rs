@@ -43,6 +43,7 @@ struct Disk {
     durable_names: BTreeMap<String, u64>,
     name_changes: Vec<NameChange>,
     capacity_bytes: Option<u64>,
+    atomic_write_bytes: Option<usize>,
     is_sync_disabled: bool,
     is_dead: bool,
     /// The thread of each read, while reads can block.
@@ -248,7 +249,11 @@ impl MemoryFileSystem {
     /// Simulates a power loss: each unsynced change is dropped, kept or torn according to `seed`.
     /// Cancels injected failures that are still pending.
     pub fn crash(&self, seed: u64) {
-        self.crash_with(seed, Inode::lose_power);
+        let atomic_write_bytes = self.disk.lock().atomic_write_bytes;
+        self.crash_with(seed, |inode, random| match atomic_write_bytes {
+            Some(block_bytes) => inode.lose_blocks(random, block_bytes, &[]),
+            None => inode.lose_power(random),
+        });
     }
 
     /// Simulates a power loss under a page cache: blocks of `block_bytes` and file lengths reach
@@ -259,9 +264,9 @@ impl MemoryFileSystem {
         self.crash_with(seed, |inode, random| inode.lose_blocks(random, block_bytes, &stale_files));
     }
 
-    /// Like [`crash_by_blocks`](Self::crash_by_blocks), on a file system that exposes no data of other files.
-    pub fn crash_by_zeroed_blocks(&self, seed: u64, block_bytes: usize) {
-        self.crash_with(seed, |inode, random| inode.lose_blocks(random, block_bytes, &[]));
+    /// Makes [`crash`](Self::crash) tear no block of `block_bytes`.
+    pub fn set_atomic_write_bytes(&self, block_bytes: usize) {
+        self.disk.lock().atomic_write_bytes = Some(block_bytes);
     }
 
     /// Simulates a power loss that drops every unsynced change to the contents of files.
@@ -499,6 +504,10 @@ impl FileSystem for MemoryFileSystem {
         let inode_id = disk.find_inode_id(name)?;
         disk.change_name(inode_id, Some(name), None);
         Ok(())
+    }
+
+    fn get_atomic_write_bytes(&self) -> u64 {
+        self.disk.lock().atomic_write_bytes.unwrap_or(1) as u64
     }
 
     fn get_machine_identity(&self) -> MachineIdentity {

@@ -10,7 +10,7 @@ pub struct StoreOptions {
     /// memtables and tables.
     pub max_headroom_bytes: u64,
     /// The unit in which the file system allocates space. Each file counts toward the storage limit
-    /// as a multiple of it. It is also the page that a disk is expected to write atomically.
+    /// as a multiple of it.
     pub allocation_unit_bytes: u64,
     /// The memtable is flushed after this many bytes of changes.
     pub memtable_bytes: u64,

@@ -100,11 +100,11 @@ pub fn recover_store(
     // A backup that is copied over a directory leaves the log files of the later state there.
     let may_be_overlaid = is_copy || is_manifest_copied;
     let mut has_leftover_log_files = false;
-    let (mut state, tail, extent) = match replay_state(files, options, &manifest, &log_files) {
+    let (mut state, tail, extent) = match replay_state(files, &manifest, &log_files) {
         Err(StoreError::Damaged(_)) if may_be_overlaid => {
             let last_id = find_last_contiguous_log_file(files, &manifest, &log_files)?;
             has_leftover_log_files = !log_files.split_off(&(last_id + 1)).is_empty();
-            replay_state(files, options, &manifest, &log_files)?
+            replay_state(files, &manifest, &log_files)?
         }
         result => result?,
     };
@@ -162,25 +162,21 @@ pub fn recover_store(
 /// Returns the state after the frames of `log_files`, and the tail and extent of the last one.
 fn replay_state(
     files: &Files,
-    options: &StoreOptions,
     manifest: &Manifest,
     log_files: &BTreeMap<u64, u64>,
 ) -> Result<(State, LogTail, LogFileExtent)> {
     let mut state = load_state(files, manifest)?;
     let mut cache = BlockCache::default();
-    let (tail, extent) =
-        replay_log(files, manifest, log_files, options.allocation_unit_bytes, &mut |record| {
-            match record {
-                Record::Row { key, body } => {
-                    let old_body = state.copy_body(files, key, &mut cache)?;
-                    state.apply_row(key, &old_body, body.into(), 0)
-                }
-                Record::Metadata { name, value } => {
-                    state.apply_metadata(name, value);
-                    Ok(())
-                }
-            }
-        })?;
+    let (tail, extent) = replay_log(files, manifest, log_files, &mut |record| match record {
+        Record::Row { key, body } => {
+            let old_body = state.copy_body(files, key, &mut cache)?;
+            state.apply_row(key, &old_body, body.into(), 0)
+        }
+        Record::Metadata { name, value } => {
+            state.apply_metadata(name, value);
+            Ok(())
+        }
+    })?;
     Ok((state, tail, extent))
 }
 
@@ -241,7 +237,7 @@ fn repair_tail(files: &Files, writer: &mut LogWriter, extent: &LogFileExtent) ->
         }
         // No part of these steps may look like a damaged frame to the next open.
         let header_end = length.min(extent.end + HEADER_BYTES);
-        let page_end = extent.end.next_multiple_of(writer.options.allocation_unit_bytes);
+        let page_end = extent.end.next_multiple_of(files.file_system.get_atomic_write_bytes());
         let zeros = vec![0; (page_end.clamp(header_end, length) - extent.end) as usize];
         if !zeros.is_empty() {
             file.write_at(extent.end, &zeros).add_context("write", id)?;

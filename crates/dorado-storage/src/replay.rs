@@ -25,7 +25,6 @@ pub fn replay_log(
     files: &Files,
     manifest: &Manifest,
     log_files: &BTreeMap<u64, u64>,
-    page_bytes: u64,
     visit: &mut RecordVisitor,
 ) -> Result<(LogTail, LogFileExtent)> {
     let first_id = manifest.checkpoint.first_log_file_id;
@@ -33,6 +32,7 @@ pub fn replay_log(
     let mut tail = LogTail::default();
     let mut extent = LogFileExtent::default();
     let mut has_damaged_frame = false;
+    let page_bytes = files.file_system.get_atomic_write_bytes();
     for id in first_id..=last_id {
         let file_id = FileId::LogFile(id);
         let length = *log_files

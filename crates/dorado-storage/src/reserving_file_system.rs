@@ -49,6 +49,10 @@ impl FileSystem for Reserving<dyn FileSystem> {
         self.inner.sync_device()
     }
 
+    fn get_atomic_write_bytes(&self) -> u64 {
+        self.inner.get_atomic_write_bytes()
+    }
+
     fn get_machine_identity(&self) -> MachineIdentity {
         self.inner.get_machine_identity()
     }

@@ -17,7 +17,7 @@ use crate::{
     Loss, Metadata, StoreError, StoreOptions,
     body::list_locations,
     error::{Result, catch_damage},
-    files::{FileId, Files, Listing, PAGE_BYTES, list_log_files},
+    files::{FileId, Files, Listing, list_log_files},
     frame::{HEADER_BYTES, Header, Record},
     manifest::{Checkpoint, MANIFEST_NAME, Manifest},
     quarantine::{
@@ -151,10 +151,9 @@ impl Salvage<'_> {
         }
         self.state.metadata = manifest.checkpoint.metadata.clone();
         let log_files = list_log_files(&self.listing);
-        let result =
-            replay_log(self.files, manifest, &log_files, PAGE_BYTES as u64, &mut |record| {
-                apply_record(&mut self.state, record)
-            });
+        let result = replay_log(self.files, manifest, &log_files, &mut |record| {
+            apply_record(&mut self.state, record)
+        });
         let Err(finding) = catch_damage(result)? else { return Ok(true) };
         self.findings.push(finding);
         self.replay_damaged_log(manifest).map(|()| false)

@@ -79,13 +79,7 @@ fn verify_log(engine: &Engine, manifest: &Manifest) -> Result<()> {
         // Whoever needs a file that cannot be opened finds that damage again.
         _ = catch_damage(engine.files.evict_file(FileId::LogFile(*id)))?;
     }
-    let (tail, _) = replay_log(
-        &engine.files,
-        manifest,
-        &log_files,
-        engine.options.allocation_unit_bytes,
-        &mut |_| Ok(()),
-    )?;
+    let (tail, _) = replay_log(&engine.files, manifest, &log_files, &mut |_| Ok(()))?;
     let is_only_log_file = expected.log_file_id == manifest.checkpoint.first_log_file_id;
     if (tail.log_file_id, tail.offset) != (expected.log_file_id, expected.offset)
         || !is_only_log_file && tail.previous_log_file_end != expected.previous_log_file_end

@@ -6,6 +6,12 @@ use crate::{continuity::take_rollback, harness::*};
 
 const PAGE_BYTES: usize = 4096;
 
+fn create_disk() -> MemoryFileSystem {
+    let disk = MemoryFileSystem::new();
+    disk.set_atomic_write_bytes(PAGE_BYTES);
+    disk
+}
+
 fn open_store(disk: &MemoryFileSystem) -> Result<TestStore, StoreError> {
     TestStore::open(disk, &StoreOptions::default())
 }
@@ -13,7 +19,7 @@ fn open_store(disk: &MemoryFileSystem) -> Result<TestStore, StoreError> {
 /// Returns a disk after `commit_count` small commits and a power loss that keeps only what was synced, with
 /// the name of its log file, and the start and the end of the last frame.
 fn commit_and_lose_power(commit_count: u64) -> (MemoryFileSystem, String, u64, u64) {
-    let disk = MemoryFileSystem::new();
+    let disk = create_disk();
     let test = open_store(&disk).unwrap();
     let mut start = 0;
     for number in 0..commit_count {
@@ -39,7 +45,7 @@ fn assert_loss_is_evident(disk: &MemoryFileSystem, row_count: u64, context: &str
 
 #[test]
 fn small_commit_takes_about_one_sync() {
-    let test = open_store(&MemoryFileSystem::new()).unwrap();
+    let test = open_store(&create_disk()).unwrap();
     let first_count = test.store.get_usage().sync_count;
     (0..1000).for_each(|number| _ = test.write_rows(create_rows([number], 25)).unwrap());
     let sync_count = test.store.get_usage().sync_count - first_count;
@@ -101,7 +107,7 @@ fn corrupt_frame_stays_evident_through_a_power_loss_at_any_operation_of_the_next
 fn power_losses_that_tear_no_page_are_no_rollback() {
     for operation_count in 0..150 {
         for seed in 0..4 {
-            let disk = MemoryFileSystem::new();
+            let disk = create_disk();
             let mut row_count = 0;
             // The second power loss may interrupt the repair of the first.
             for operation_count in [operation_count, operation_count % 50] {
@@ -112,7 +118,7 @@ fn power_losses_that_tear_no_page_are_no_rollback() {
                         row_count += u64::from(result.is_ok_and(|last| test.is_durable(last)));
                     }
                 }
-                disk.crash_by_zeroed_blocks(8 * operation_count + seed, PAGE_BYTES);
+                disk.crash(8 * operation_count + seed);
             }
             let test = open_store(&disk).unwrap();
             assert_eq!(take_rollback(&test), None, "{operation_count}, {seed}");
