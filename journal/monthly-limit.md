@@ -21,6 +21,10 @@ The peer goes through four modes. Going offline drops the whole transport behind
 transport (handshakes, relaying, QUIC) needs a check of its own, and the rest of the peer sees a partition, which the
 simulator already covers. The poll interval is the remaining bytes at 1 GB/s, so an idle peer wakes 4 times a second.
 
+A peer with a limit of 60 MB among 30 others, under 25 puts of 100 KB a second with scans, withdrew at 19 MB and ended at 25 MB after three
+kills and three restarts. All 3,809 acknowledged values were right. Each kill added 1.9 MB that was never sent. So small a limit is left mostly unused,
+because a third of it is set aside for the traffic during the handoff.
+
 ## Forwarding
 
 The HTTP client resolves names on the runtime's blocking threads, of which a peer has 4 for its disk. A hung resolver

@@ -18,5 +18,9 @@ Chosen: the census tree over one interval of ids at a time. Ids are hashes, so a
 500 peers, and a page's size does not depend on N. Each peer remembers the invitation and the last gossip of up to 256
 partners, and reports those that have failed. Names stay in the operator's ledger, so volunteers do not learn each other's.
 
+With 198 processes on loopback the list took 0.05 to 0.12 s, with routing tables of 64 or 1,024 peers. Right after 20 were killed it listed all 20 as absent,
+and named 18 or 19, and 6 s later all. For up to 4 s after the cluster had started, it omitted up to 5 peers that gossip had not yet spread.
+Enrolling 500 volunteers took 0.8 s.
+
 An enrolment code is an invitation code and a credential joined by a dot. A new kind of code would have needed its own
 format, checksum and redaction.

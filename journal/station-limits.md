@@ -30,6 +30,24 @@ depend only on the refused bytes.
 A lease of up to a quarter of what a coordinator has used, and 1/64 of the rate, saves the round for a console that keeps
 using one peer. A fixed lease would waste the rate of a station that writes once through each of many peers.
 
+## New holders
+
+I expected the second-highest answer to carry the account through changes of holders. It did not: with 40 peers, 1 MB ranges and
+a rate of 2 MB in 20 s, the first 20 s of a flood through ten peers stored 5.6 MB, and later ones 4.0 MB. The flood splits and moves its own
+range, and a new holder only counted what was granted after it had joined. Now every reservation is settled, and the settlement has the
+usage that the holders reported. That excludes unsettled reservations, which would inflate it. Six floods of 20 s then stored 2.0 to 3.94 MB.
+
+A refused put also passed the coordinator's admission first, so it took turns from other writers. A coordinator that has just been
+refused now answers before that. With both changes, on a shared machine at a load of 100 to 120 on 32 cores, the p99 of 20 other stations' uploads was:
+
+| Flood | Three runs, in ms |
+| --- | --- |
+| None | 21.4, 22.7, 27.5 |
+| 450 requests/s, 90 times the rate | 42.7 (while its range first split), 26.7, 26.4 |
+| Ten closed loops, 27,000 requests/s | 36.9, 37.4, 54.4 |
+
+No upload failed. A rate limits what is stored, not the processor time of reading and refusing a request at the entry peer.
+
 ## Outages
 
 The spool repeats a write every 2 s. If each attempt were charged, an outage would use the whole rate and the spool could

@@ -208,7 +208,7 @@ fn record_cluster() -> Recording {
     let admission = RequestAdmission { required_bytes: 1 }.into();
     let rate = WriteRate { byte_count: NonZeroU64::MIN, period_s: NonZeroU64::MIN };
     let account = QuotaAccount { station_hash: 1, rate };
-    let quota = ReserveQuota { account, id: 1, byte_count: 1, is_settled: false }.into();
+    let quota = ReserveQuota { account, id: 1, byte_count: 1, settlement: None }.into();
     for request in [inspection, closure, discard, prepare, release, admission, quota] {
         let response = responder(0, wire::encode(&Request::Range(range.clone(), request)));
         simulation.run_future(response).expect("peer 0 is running");

@@ -143,7 +143,12 @@ impl Node {
     ) -> Vec<Result<WriteReceipt, RequestError>> {
         match self.get_authority() {
             Ok(authority) => {
-                let writes = writes.into_iter().map(Into::into).collect();
+                let writes: Vec<_> = writes.into_iter().map(Into::into).collect();
+                if let Err(error) =
+                    self.supervisor.get_peer().coordinator.check_rate(&writes, authority)
+                {
+                    return vec![Err(error); writes.len()];
+                }
                 self.supervisor
                     .get_peer()
                     .coordinator
@@ -160,11 +165,10 @@ impl Node {
         write: impl Into<WriteRequest>,
         timeout: Duration,
     ) -> Result<WriteReceipt, RequestError> {
-        self.supervisor
-            .get_peer()
-            .coordinator
-            .submit_write(write.into(), self.get_authority()?, timeout)
-            .await
+        let (peer, authority, request) =
+            (self.supervisor.get_peer(), self.get_authority()?, write.into());
+        peer.coordinator.check_rate(std::slice::from_ref(&request), authority)?;
+        peer.coordinator.submit_write(request, authority, timeout).await
     }
 
     /// Returns true once `value` is acknowledged at `key`, also if an earlier request has stored it there.

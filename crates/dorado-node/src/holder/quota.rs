@@ -3,24 +3,30 @@
 //! The holders of the key `{station}/` keep the station's account, wherever its readings are. They charge
 //! whatever a coordinator requests and report the overdraft. The coordinator then settles the reservation
 //! at what was available. So all of them charge the same bytes, in whichever order requests arrive.
+//! A settlement also passes the others' usage to a new holder, because a flood splits and moves its range.
 
-use dorado_core::{RangeId, region::Role, station_limits::WriteRate};
+use dorado_core::{RangeId, region::Role};
 use dorado_runtime::Instant;
 
 use super::Holder;
 use crate::{
     recent_map::RecentMap,
-    rpc::messages::{QuotaAccount, Refusal, ReserveQuota},
+    rpc::messages::{QuotaAccount, QuotaUsage, Refusal, ReserveQuota},
 };
 
 const ACCOUNT_CAPACITY: usize = 8192;
 /// The reservations whose repeated or reordered messages are recognized.
 const RESERVATION_CAPACITY: usize = 4096;
+/// A holder adopts the reported usage only if its own is lower by this share of the rate. The report is
+/// a round trip old, so always adopting it would cancel what the station has earned since.
+const ADOPTION_SHARE: f64 = 1.0 / 16.0;
 
 #[derive(Clone, Copy, Default)]
 struct Usage {
     /// The bytes that have been charged and not yet earned back, at `update_time`.
     used_bytes: f64,
+    /// The part of them that is not settled.
+    unsettled_bytes: f64,
     update_time: Instant,
 }
 
@@ -40,20 +46,34 @@ impl Default for QuotaLedger {
 }
 
 impl QuotaLedger {
-    /// Sets the bytes of a reservation, unless it is settled. Returns the overdraft of its account.
-    pub fn apply_reservation(&mut self, request: ReserveQuota, now: Instant) -> u64 {
-        let ReserveQuota { account, id, byte_count, is_settled } = request;
-        let rate: WriteRate = account.rate;
-        let byte_count = byte_count.min(rate.byte_count.get());
-        let usage = self.accounts.get(&account).copied().unwrap_or_default();
-        let earned_bytes = rate.compute_earned_bytes(now.saturating_sub(usage.update_time));
-        let mut used_bytes = (usage.used_bytes - earned_bytes).max(0.0);
+    /// Sets the bytes of a reservation, unless it is settled. Returns the usage of its account.
+    pub fn apply_reservation(&mut self, request: ReserveQuota, now: Instant) -> QuotaUsage {
+        let ReserveQuota { account, id, byte_count, settlement } = request;
+        let capacity_bytes = account.rate.byte_count.get();
+        let Usage { used_bytes, mut unsettled_bytes, update_time } =
+            self.accounts.get(&account).copied().unwrap_or_default();
+        let earned_bytes = account.rate.compute_earned_bytes(now.saturating_sub(update_time));
+        let mut used_bytes = (used_bytes - earned_bytes).max(0.0);
         if let (charged_bytes, false) = self.reservations.get(&id).copied().unwrap_or_default() {
-            used_bytes = (used_bytes + byte_count as f64 - charged_bytes as f64).max(0.0);
-            self.reservations.insert(id, (byte_count, is_settled));
+            let byte_count = byte_count.min(capacity_bytes);
+            self.reservations.insert(id, (byte_count, settlement.is_some()));
+            used_bytes -= charged_bytes as f64;
+            unsettled_bytes -= charged_bytes as f64;
+            match settlement.map(|reported_bytes| reported_bytes.min(capacity_bytes) as f64) {
+                Some(bytes) if bytes > used_bytes + ADOPTION_SHARE * capacity_bytes as f64 => {
+                    used_bytes = bytes
+                }
+                Some(_) => {}
+                None => unsettled_bytes += byte_count as f64,
+            }
+            used_bytes = (used_bytes + byte_count as f64).max(0.0);
         }
-        self.accounts.insert(account, Usage { used_bytes, update_time: now });
-        (used_bytes - rate.byte_count.get() as f64).ceil() as u64
+        let unsettled_bytes = unsettled_bytes.clamp(0.0, used_bytes);
+        self.accounts.insert(account, Usage { used_bytes, unsettled_bytes, update_time: now });
+        QuotaUsage {
+            overdraft_bytes: (used_bytes - capacity_bytes as f64).ceil() as u64,
+            settled_bytes: (used_bytes - unsettled_bytes) as u64,
+        }
     }
 }
 
@@ -63,9 +83,9 @@ impl Holder {
         &self,
         range: &RangeId,
         request: ReserveQuota,
-    ) -> Result<u64, Refusal> {
-        let overdraft_bytes = self.quotas.lock().apply_reservation(request, self.runtime.now());
-        self.regions.read_region(range, Role::Unsynced, |_| ()).map(|_| overdraft_bytes)
+    ) -> Result<QuotaUsage, Refusal> {
+        let usage = self.quotas.lock().apply_reservation(request, self.runtime.now());
+        self.regions.read_region(range, Role::Unsynced, |_| ()).map(|_| usage)
     }
 }
 
@@ -73,36 +93,54 @@ impl Holder {
 mod tests {
     use std::time::Duration;
 
+    use dorado_core::station_limits::WriteRate;
+
     use super::*;
 
     /// Applies a request of an account with 1,000 bytes in 10 s, and returns the overdraft.
-    fn reserve_bytes(ledger: &mut QuotaLedger, request: (u64, u64, bool), time_s: u64) -> u64 {
-        let (id, byte_count, is_settled) = request;
+    fn reserve_bytes(
+        ledger: &mut QuotaLedger,
+        request: (u64, u64, Option<u64>),
+        time_s: u64,
+    ) -> u64 {
+        let (id, byte_count, settlement) = request;
         let rate =
             WriteRate { byte_count: 1000.try_into().unwrap(), period_s: 10.try_into().unwrap() };
         let account = QuotaAccount { station_hash: 7, rate };
         let now = Instant::default() + Duration::from_secs(time_s);
-        ledger.apply_reservation(ReserveQuota { account, id, byte_count, is_settled }, now)
+        ledger
+            .apply_reservation(ReserveQuota { account, id, byte_count, settlement }, now)
+            .overdraft_bytes
     }
 
     #[test]
     fn idle_account_saves_the_bytes_of_one_period() {
         let ledger = &mut QuotaLedger::default();
-        assert_eq!(reserve_bytes(ledger, (1, 1000, false), 0), 0);
-        assert_eq!(reserve_bytes(ledger, (2, 600, false), 5), 100);
-        assert_eq!(reserve_bytes(ledger, (3, 1000, false), 500), 0);
-        assert_eq!(reserve_bytes(ledger, (4, 1, false), 500), 1);
+        assert_eq!(reserve_bytes(ledger, (1, 1000, None), 0), 0);
+        assert_eq!(reserve_bytes(ledger, (2, 600, None), 5), 100);
+        assert_eq!(reserve_bytes(ledger, (3, 1000, None), 500), 0);
+        assert_eq!(reserve_bytes(ledger, (4, 1, None), 500), 1);
+    }
+
+    #[test]
+    fn new_holder_adopts_the_reported_usage() {
+        let ledger = &mut QuotaLedger::default();
+        reserve_bytes(ledger, (1, 500, None), 0);
+        reserve_bytes(ledger, (1, 100, Some(800)), 0);
+        // A report that is only a little older than the holder's own usage changes nothing.
+        reserve_bytes(ledger, (2, 0, Some(950)), 0);
+        assert_eq!(reserve_bytes(ledger, (3, 300, None), 0), 200);
     }
 
     #[test]
     fn repeated_and_reordered_messages_charge_the_settled_bytes_once() {
-        let (request, settlement) = ((1, 900, false), (1, 300, true));
+        let (request, settlement) = ((1, 900, None), (1, 300, Some(0)));
         for messages in [[request, request, settlement], [settlement, request, settlement]] {
             let ledger = &mut QuotaLedger::default();
             for message in messages {
                 assert_eq!(reserve_bytes(ledger, message, 0), 0);
             }
-            assert_eq!(reserve_bytes(ledger, (2, 1000, false), 0), 300);
+            assert_eq!(reserve_bytes(ledger, (2, 1000, None), 0), 300);
         }
     }
 }

@@ -219,7 +219,7 @@ define_requests!(RangeRequest {
     CompareSpare -> Vec<bool>,
     RequestSpareChange -> (),
     RequestAdmission -> Admission,
-    ReserveQuota -> u64,
+    ReserveQuota -> QuotaUsage,
 });
 
 /// Peers that have held slots.
@@ -825,14 +825,22 @@ pub struct QuotaAccount {
     pub rate: dorado_core::station_limits::WriteRate,
 }
 
-/// Sets the bytes of the reservation `id`, and asks by how many the account is then overdrawn.
+/// Sets the bytes of the reservation `id`, and asks for the usage of the account.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ReserveQuota {
     pub account: QuotaAccount,
     pub id: u64,
     pub byte_count: u64,
-    /// True if `byte_count` is final.
-    pub is_settled: bool,
+    /// If `byte_count` is final, the [`QuotaUsage::settled_bytes`] that the holders have reported.
+    pub settlement: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct QuotaUsage {
+    /// The bytes by which the account is overdrawn, with the reservations that are not settled.
+    pub overdraft_bytes: u64,
+    /// The bytes of settled reservations that the station has not earned back.
+    pub settled_bytes: u64,
 }
 
 /// Hands fragments of its slot to a holder.

@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use dorado_core::{
     Direction, Key, Rectangle,
     quorum::{COMMIT_QUORUM, SLOT_COUNT},
@@ -23,7 +24,7 @@ use parking_lot::Mutex;
 
 use super::{PendingWrite, WriteResult};
 use crate::{
-    RequestError,
+    RequestError, WriteRequest,
     coordinator::{Coordinator, credentials::Authority},
     holder::QuotaLedger,
     quorum::Round,
@@ -31,7 +32,7 @@ use crate::{
     ring::Route,
     rpc::{
         Encoded, Operation,
-        messages::{QuotaAccount, ReserveQuota},
+        messages::{QuotaAccount, QuotaUsage, ReserveQuota},
     },
 };
 
@@ -45,14 +46,9 @@ const REFUSAL_PERIOD: Duration = Duration::from_millis(900);
 #[derive(Default)]
 struct Lease {
     balance_bytes: AtomicU64,
-    /// It stays locked during a reservation.
-    history: tokio::sync::Mutex<LeaseHistory>,
-}
-
-#[derive(Default)]
-struct LeaseHistory {
-    granted_bytes: u64,
-    next_request_time: Instant,
+    /// All bytes that it was granted. It stays locked during a reservation.
+    granted_bytes: tokio::sync::Mutex<u64>,
+    next_request_time: Mutex<Instant>,
 }
 
 impl Lease {
@@ -84,7 +80,7 @@ impl Drop for QuotaCharge {
 
 pub struct QuotaLeases {
     leases: Mutex<RecentMap<QuotaAccount, Arc<Lease>>>,
-    /// This coordinator's own reservations. They decide while the account's holders do not answer.
+    /// The usage that this coordinator knows. It decides while the account's holders do not answer.
     own_ledger: Mutex<QuotaLedger>,
 }
 
@@ -108,19 +104,19 @@ struct Reservation<'a> {
     coordinator: &'a Coordinator,
     request: ReserveQuota,
     granted_bytes: u64,
+    /// The usage of the account before this reservation.
+    settled_bytes: u64,
     route: Option<Route>,
 }
 
 impl Drop for Reservation<'_> {
     fn drop(&mut self) {
         let Coordinator { ring, runtime, quota_leases, .. } = self.coordinator;
+        let settlement = Some(self.settled_bytes);
         let settlement =
-            ReserveQuota { byte_count: self.granted_bytes, is_settled: true, ..self.request };
+            ReserveQuota { byte_count: self.granted_bytes, settlement, ..self.request };
         quota_leases.own_ledger.lock().apply_reservation(settlement, runtime.now());
-        let is_changed = self.granted_bytes < self.request.byte_count;
-        let Some(Route { descriptor, .. }) = self.route.take().filter(|_| is_changed) else {
-            return;
-        };
+        let Some(Route { descriptor, .. }) = self.route.take() else { return };
         let (ring, request) = (ring.clone(), Encoded::for_range(&descriptor, settlement));
         // A task, so that a reservation that is dropped with its process sends nothing.
         runtime.spawn(async move {
@@ -133,26 +129,42 @@ impl Drop for Reservation<'_> {
 }
 
 impl Reservation<'_> {
-    /// Returns the overdraft that the holders of `home_key` report.
-    async fn request_overdraft(&mut self, home_key: &Key, operation: &Operation) -> u64 {
+    /// Returns the usage that the holders of `home_key` report.
+    async fn request_usage(&mut self, home_key: &Key, operation: &Operation) -> QuotaUsage {
         let (ring, keys) = (&self.coordinator.ring, Rectangle::from_key(home_key));
         loop {
             let route = ring.find_route(&keys, Direction::Forward, operation).await;
             let route = self.route.insert(route);
             let mut round = Round::new(ring, operation, route, "reserved quota", COMMIT_QUORUM);
             round.broadcast(self.request);
-            if let Ok(mut overdrafts) = round.collect_quorum().await {
+            if let Ok(answers) = round.collect_quorum().await {
                 // New holders report too little, and one that has missed a settlement too much.
                 // Two quorums share two holders even without their highest answers.
-                overdrafts.sort_unstable();
-                return overdrafts[COMMIT_QUORUM - 2];
+                let select_bytes = |get_bytes: fn(&QuotaUsage) -> u64| {
+                    let mut values = Vec::from_iter(answers.iter().map(get_bytes));
+                    values.sort_unstable();
+                    values[COMMIT_QUORUM - 2]
+                };
+                return QuotaUsage {
+                    overdraft_bytes: select_bytes(|usage| usage.overdraft_bytes),
+                    settled_bytes: select_bytes(|usage| usage.settled_bytes),
+                };
             }
         }
     }
 }
 
+fn create_account(station: &str, rate: WriteRate) -> QuotaAccount {
+    let station_hash = blake3::hash(station.as_bytes()).as_bytes().as_chunks().0[0];
+    QuotaAccount { station_hash: u64::from_le_bytes(station_hash), rate }
+}
+
+fn measure_bytes(key: &Key, value: Option<&Bytes>) -> u64 {
+    (key.len() + value.map_or(0, Bytes::len)) as u64
+}
+
 fn measure_cost(write: &PendingWrite) -> u64 {
-    (write.key.len() + write.value.as_ref().map_or(0, |value| value.len())) as u64
+    measure_bytes(&write.key, write.value.as_ref())
 }
 
 impl Coordinator {
@@ -161,6 +173,32 @@ impl Coordinator {
         let Scope::Station(station) = &authority.scope else { return None };
         let get_default = || self.ring.get_policy()?.policy.station_limits.default_rate;
         Some((station, authority.limits.rate.or_else(get_default)?))
+    }
+
+    /// Fails if the rate of `authority` is known to refuse all of `requests`. A flood then takes no turn
+    /// of other writers in the admission.
+    pub fn check_rate(
+        &self,
+        requests: &[WriteRequest],
+        authority: &Authority,
+    ) -> Result<(), RequestError> {
+        let Some((station, rate)) = self.find_station_rate(authority) else { return Ok(()) };
+        let lease = self.quota_leases.get_lease(create_account(station, rate));
+        let costs = requests
+            .iter()
+            .map(|WriteRequest { write, .. }| measure_bytes(&write.key, write.value.as_ref()));
+        let unpaid_costs =
+            lease.balance_bytes.load(Relaxed).saturating_add(1)..=rate.byte_count.get();
+        let is_refused = self.runtime.now() < *lease.next_request_time.lock()
+            && costs.clone().all(|cost| unpaid_costs.contains(&cost))
+            && requests
+                .iter()
+                .all(|request| self.validate_write(&request.write, authority).is_ok());
+        if !is_refused {
+            return Ok(());
+        }
+        let retry_after_s = rate.compute_wait_s(costs.sum());
+        Err(RequestError::RateLimited { station: station.to_owned(), rate, retry_after_s })
     }
 
     /// Pays for as many of `writes` as the rate of `authority` allows, in order. Removes the others, and
@@ -178,26 +216,25 @@ impl Coordinator {
                 measure_cost(&write)
             ))));
         }
-        let station_hash = blake3::hash(station.as_bytes()).as_bytes().as_chunks().0[0];
-        let account = QuotaAccount { station_hash: u64::from_le_bytes(station_hash), rate };
+        let account = create_account(station, rate);
         let lease = self.quota_leases.get_lease(account);
-        let mut history = lease.history.lock().await;
+        let mut total_granted_bytes = lease.granted_bytes.lock().await;
         let cost_bytes: u64 = writes.iter().map(measure_cost).sum();
         let missing_bytes = cost_bytes.saturating_sub(lease.balance_bytes.load(Relaxed));
-        if missing_bytes > 0 && self.runtime.now() >= history.next_request_time {
-            let extra_bytes = (history.granted_bytes / LEASE_USAGE_DIVISOR)
+        if missing_bytes > 0 && self.runtime.now() >= *lease.next_request_time.lock() {
+            let extra_bytes = (*total_granted_bytes / LEASE_USAGE_DIVISOR)
                 .min(rate.byte_count.get() / LEASE_RATE_DIVISOR);
             let byte_count = (missing_bytes + extra_bytes).min(rate.byte_count.get());
             let id = self.runtime.generate_u64();
-            let request = ReserveQuota { account, id, byte_count, is_settled: false };
+            let request = ReserveQuota { account, id, byte_count, settlement: None };
             // A grant that pays for no write would only be withheld from other coordinators.
             let min_bytes =
                 measure_cost(&writes[0]).saturating_sub(lease.balance_bytes.load(Relaxed));
             let granted_bytes = Box::pin(self.reserve_quota(station, request, min_bytes)).await;
             lease.balance_bytes.fetch_add(granted_bytes, Relaxed);
-            history.granted_bytes = history.granted_bytes.saturating_add(granted_bytes);
+            *total_granted_bytes = total_granted_bytes.saturating_add(granted_bytes);
             if granted_bytes < missing_bytes {
-                history.next_request_time = self.runtime.now() + REFUSAL_PERIOD;
+                *lease.next_request_time.lock() = self.runtime.now() + REFUSAL_PERIOD;
             }
         }
         let charge_write = |write: &mut PendingWrite| {
@@ -215,17 +252,24 @@ impl Coordinator {
 
     /// Returns the bytes of `request` that the account has, or 0 if those are fewer than `min_bytes`.
     async fn reserve_quota(&self, station: &str, request: ReserveQuota, min_bytes: u64) -> u64 {
-        let mut reservation =
-            Reservation { coordinator: self, request, granted_bytes: 0, route: None };
+        let mut reservation = Reservation {
+            coordinator: self,
+            request,
+            granted_bytes: 0,
+            settled_bytes: 0,
+            route: None,
+        };
         // It is not the client's timeout, because a short one would skip the holders.
         let timeout = self.timing.failure_timeout;
         let operation = Operation::new(&self.ring.rpc, TrafficClass::Foreground, timeout);
         let home_key = Key::from(format!("{station}/"));
-        let round = reservation.request_overdraft(&home_key, &operation);
-        let reported_bytes = self.runtime.run_with_timeout(timeout, round).await;
-        let own_overdraft_bytes =
+        let round = reservation.request_usage(&home_key, &operation);
+        let reported = self.runtime.run_with_timeout(timeout, round).await.unwrap_or_default();
+        let own =
             self.quota_leases.own_ledger.lock().apply_reservation(request, self.runtime.now());
-        let overdraft_bytes = own_overdraft_bytes.max(reported_bytes.unwrap_or(0));
+        let overdraft_bytes = own.overdraft_bytes.max(reported.overdraft_bytes);
+        // This coordinator's ledger is the only record if all holders were replaced at once.
+        reservation.settled_bytes = own.settled_bytes.max(reported.settled_bytes);
         let available_bytes = request.byte_count.saturating_sub(overdraft_bytes);
         reservation.granted_bytes = if available_bytes < min_bytes { 0 } else { available_bytes };
         reservation.granted_bytes

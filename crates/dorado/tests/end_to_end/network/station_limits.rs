@@ -67,6 +67,29 @@ async fn flood_through_ten_peers_and_many_ranges_stays_within_the_rate() {
 }
 
 #[tokio::test]
+async fn used_rate_outlasts_the_replacement_of_every_holder() {
+    let cluster = Cluster::start(29, "").await;
+    let token = create_secret(&cluster, "credential --station 8812 --rate 100KB/day").await;
+    let put_value = async |index| {
+        connect_station(&cluster, index, &token).put("8812/a", generate_value(0, 60_000)).await
+    };
+    put_value(0).await.unwrap();
+    let holders = cluster.find_holders("8812/a").await;
+    for (round_index, indexes) in holders.chunks(5).enumerate() {
+        cluster.start_leaves(indexes).await;
+        for index in indexes {
+            wait_until("the peer has no slot", async || {
+                ensure!(cluster.create_client(*index).get_status().await?.range_count == 0);
+                Ok(())
+            })
+            .await;
+        }
+        // Each attempt has a coordinator that knows nothing of the earlier ones.
+        assert_refused(put_value(round_index + 1).await, 429, "may write 100000 bytes");
+    }
+}
+
+#[tokio::test]
 async fn default_rate_spools_an_excess_and_an_outage_uses_none_of_it() {
     let mut cluster = Cluster::start(14, "--uploads 127.0.0.1:0").await;
     assert_eq!(create_secret(&cluster, "network rate --cluster cluster").await, "unlimited");
