@@ -22,3 +22,10 @@ A fixed batch limit below 1 MiB would have avoided the 413, and made every impor
 request never reached the peer, so sending its writes again is safe.
 
 nginx decodes and normalizes the path if `proxy_pass` has one, so `a//../b` would silently become another key. The manual's recipe passes `$request_uri`, and a test writes such a key.
+
+## What was run
+
+The manual's recipes for pandas and R loaded an answer over plain HTTP. That for DuckDB was not run: it refused the only `httpfs` extension at hand, which was unsigned.
+
+openapi-python-client skips a body without a schema, and knows no media type for JSON lines. With a binary schema, and `text/plain` for a scan, its client put, wrote a batch and returned a scan's lines.
+It still warns about the two media types that it skips.

@@ -357,3 +357,65 @@ def test_network_panel_shows_the_totals_and_a_full_network(
     expect(page.locator("#network-totals")).to_contain_text("refusing writes.")
     expect(page.locator("#network-problems")).to_contain_text("refused in 2 full ranges")
     expect(page.locator("#network-problems")).to_contain_text(f"from {name} to the last")
+
+
+def test_old_period_is_usable_by_keyboard_and_survives_a_reload(
+    page: Page, cluster: LocalCluster
+) -> None:
+    times = [631152000 + 300 * index for index in [0, 1, 2, 3, 4, 5, 144]]
+    values = [encode_reading({"rh[%]": index, "temp": 0}) for index in range(len(times))]
+    write_records(
+        cluster,
+        [(format_key("old", time), value) for time, value in zip(times, values, strict=True)],
+    )
+    open_dashboard(page, cluster)
+    page.select_option("#period", "dates")
+    for selector in ["#first-date", "#last-date"]:
+        page.fill(selector, "1990-01-01")
+    assert "7 readings" in scan_station(page, "old")
+    page.select_option("#field", "rh[%]")
+    page.reload()
+    expect(page.locator("#plot-value")).to_have_text("6 % at 1990-01-01 12:00:00 UTC")
+    assert page.get_attribute("#plot .dots", "d").count("M") == 1
+    page.press("#plot", "ArrowLeft")
+    expect(page.locator("#plot-value")).to_have_text("5 % at 1990-01-01 00:25:00 UTC")
+    page.press("#gaps summary", "Enter")
+    expect(page.locator("#gap-list")).to_contain_text("00:25:00 UTC to 1990-01-01 12:00:00 UTC")
+
+
+def test_suggestions_ignore_letter_case_and_say_that_more_match(
+    page: Page, cluster: LocalCluster
+) -> None:
+    names = ["McMurdo", *(f"MCS{index}" for index in range(13))]
+    write_records(cluster, [(format_key(name, 0), encode_reading({})) for name in names])
+    open_dashboard(page, cluster)
+    page.fill("#station", "mc")
+    expect(page.locator("#suggestion-note")).to_contain_text("More stations match")
+    page.fill("#station", "mcm")
+    expect(page.locator("#suggestion-note")).to_have_text("")
+    expect(page.locator("#stations option")).to_have_attribute("value", "McMurdo")
+
+
+def test_map_shows_latest_values_across_the_date_line(
+    page: Page, private_cluster: LocalCluster
+) -> None:
+    for station, longitude, fields in [
+        ("west", 179, {"tempf[degF]": 50}),
+        ("east", -179, {"temp[degC]": 20}),
+    ]:
+        flags = ["--latitude", -17, "--longitude", longitude, "--name", "<b id=injected>"]
+        run_dorado("station", "set", station, *flags, "--cluster", private_cluster.directory)
+        write_records(
+            private_cluster, [(format_key(station, time.time() - 60), encode_reading(fields))]
+        )
+    open_dashboard(page, private_cluster)
+    expect(page.locator("#map-scale")).to_have_text("10 °C (blue) to 20 °C (red)")
+    west, east = (page.locator(f"#map circle[aria-label^={name}]") for name in ["west", "east"])
+    assert float(west.get_attribute("cx")) < float(east.get_attribute("cx"))
+    east.press("Enter")
+    expect(page.locator("#map-value")).to_contain_text("east (<b id=injected>): 20 °C at")
+    expect(page.locator("#scan-result")).to_contain_text("Complete scan of east")
+
+    private_cluster.kill_peers(private_cluster.peers[1:6])
+    page.click("#map-update")
+    expect(page.locator("#map-result")).to_contain_text("Incomplete")

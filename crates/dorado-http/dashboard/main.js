@@ -4,6 +4,7 @@ import { ApiError, fetchJson, storeToken } from "./api.js";
 import { formatClock, formatDuration, getElement, setText } from "./dom.js";
 import { assessHealth, renderFragments, renderTiles } from "./health.js";
 import { recordSample, renderHistory } from "./history.js";
+import { refreshMap } from "./map.js";
 import { refreshNetwork } from "./network.js";
 import { chooseProbes, departures, recordDepartures, recordLoads, renderRing } from "./ring.js";
 import { refreshStation, renderStation } from "./station.js";
@@ -59,6 +60,7 @@ function renderPage() {
   renderFragments(overview.ranges);
   renderHistory(overview);
   renderStation();
+  refreshMap(overview);
 }
 
 async function pollPeer() {

@@ -1,27 +1,40 @@
 // Plots one field of a station's readings. The curve never crosses a gap.
 
 import {
-  createLabel, createLine, createSvg, createTooltip, formatDuration, getElement, roundUpStep, setText,
+  createHtml, createLabel, createLine, createSvg, createTooltip, formatDuration, getElement, roundUpStep, setText,
 } from "./dom.js";
 import { findFirst } from "./ring.js";
 
 const [LEFT, TOP, AXIS_HEIGHT] = [48, 10, 22];
 const [MINUTE_MS, HOUR_MS, DAY_MS] = [60_000, 3_600_000, 86_400_000];
+const YEAR_MS = 365 * DAY_MS;
+const MAX_LISTED_GAP_COUNT = 200;
 const TICK_STEPS_MS = [
   5 * MINUTE_MS, 15 * MINUTE_MS, HOUR_MS, 3 * HOUR_MS, 6 * HOUR_MS, 12 * HOUR_MS,
-  ...[1, 2, 7, 14, 30, 90].map((dayCount) => dayCount * DAY_MS),
+  ...[1, 2, 7, 14, 30, 90, 180].map((dayCount) => dayCount * DAY_MS),
 ];
 const UNIT_SYMBOLS = new Map([["degF", "°F"], ["degC", "°C"], ["deg", "°"]]);
 const GAP_LABELS = { silent: "No readings", absent: "No values", unreadable: "Could not be read", unloaded: "Not loaded" };
 
-const formatTime = (time) => `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+export const formatTime = (time) => `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+
+export function formatValue(value, label) {
+  const unit = /\[([^[\]]*)\]$/.exec(label)?.[1] ?? "";
+  return `${value} ${UNIT_SYMBOLS.get(unit) ?? unit}`;
+}
+
+function describeGap({ kind, start, end, reason }) {
+  return `${GAP_LABELS[kind]} from ${formatTime(start)} to ${formatTime(end)}${reason ? `: ${reason}` : ""}`;
+}
 
 function createTimeAxis({ start, end }, computeX, width, y) {
-  const step = TICK_STEPS_MS.find((step) => (end - start) / step <= width / 80) ?? TICK_STEPS_MS.at(-1);
+  const step = TICK_STEPS_MS.find((step) => (end - start) / step <= width / 80) ?? roundUpStep((end - start) / (width / 80) / YEAR_MS) * YEAR_MS;
+  const hasYears = new Date(start).getUTCFullYear() < new Date().getUTCFullYear() || end - start > YEAR_MS;
+  const dateFormat = { day: "numeric", month: "short", year: hasYears ? "numeric" : undefined, timeZone: "UTC" };
   const labels = [createLabel(0, y, "UTC", "start")];
   for (let time = Math.ceil(start / step) * step; computeX(time) < width - 20; time += step) {
     const text = time % DAY_MS === 0
-      ? new Date(time).toLocaleDateString("en-GB", { day: "numeric", month: "short", timeZone: "UTC" })
+      ? new Date(time).toLocaleDateString("en-GB", dateFormat)
       : new Date(time).toISOString().slice(11, 16);
     labels.push(createLabel(computeX(time), y, text));
   }
@@ -31,9 +44,8 @@ function createTimeAxis({ start, end }, computeX, width, y) {
 function createGapMarks(gaps, computeX, bottom) {
   return gaps.flatMap(({ kind, start, end, reason }) => {
     const [x, width] = [computeX(start), Math.max(computeX(end) - computeX(start), ["silent", "absent"].includes(kind) ? 1 : 4)];
-    const text = `${GAP_LABELS[kind]} from ${formatTime(start)} to ${formatTime(end)}`;
     const attributes = { class: `gap ${kind}`, x, y: TOP, width, height: bottom - TOP, "data-start": start, "data-end": end };
-    const mark = createSvg("rect", attributes, createTooltip(reason ? `${text}: ${reason}` : text));
+    const mark = createSvg("rect", attributes, createTooltip(describeGap({ kind, start, end, reason })));
     const label = width > 150 ? `${GAP_LABELS[kind]}, ${formatDuration(end - start)}` : width > 36 ? formatDuration(end - start) : "";
     return label ? [mark, createLabel(x + width / 2, TOP + 16, label, "middle", "value")] : [mark];
   });
@@ -80,6 +92,13 @@ function createValueAxis(points, width, bottom) {
   return { computeY, elements };
 }
 
+function renderGapList(gaps) {
+  const texts = gaps.toSorted((a, b) => b.start - a.start).slice(0, MAX_LISTED_GAP_COUNT).map(describeGap);
+  if (gaps.length > texts.length) texts.push(`${gaps.length - texts.length} earlier gaps are not listed.`);
+  getElement("gap-list").replaceChildren(...texts.map((text) => createHtml("li", {}, text)));
+  getElement("gaps").hidden = gaps.length === 0;
+}
+
 export function renderPlot(scan, field) {
   const svg = getElement("plot");
   const [width, bottom] = [svg.clientWidth, svg.clientHeight - AXIS_HEIGHT];
@@ -88,7 +107,8 @@ export function renderPlot(scan, field) {
   for (const mark of createGapMarks(scan.gaps, computeX, bottom)) svg.append(mark);
   const runs = splitRuns(scan, field);
   const points = runs.flat();
-  svg.onpointermove = svg.onpointerleave = null;
+  renderGapList(scan.gaps);
+  svg.onpointermove = svg.onpointerdown = svg.onpointerleave = svg.onkeydown = null;
   setText("plot-value", "");
   if (points.length === 0) return;
 
@@ -97,17 +117,27 @@ export function renderPlot(scan, field) {
   const d = runs.map((run) => `M${reducePoints(run, computeX).map(formatPoint).join("L")}`).join("");
   const cursor = createSvg("circle", { class: "mark own", r: 4 });
   svg.prepend(...elements);
-  svg.append(createSvg("path", { class: "stroke curve own", d }), cursor);
+  const dots = runs.filter((run) => computeX(run.at(-1).time) - computeX(run[0].time) < 1).map(([point]) => `M${formatPoint(point)}h0`);
+  svg.append(createSvg("path", { class: "stroke curve own", d }), createSvg("path", { class: "stroke dots own", d: dots.join("") }), cursor);
 
-  const unit = /\[([^[\]]*)\]$/.exec(field)?.[1] ?? "";
-  const selectPoint = ({ time, value }) => {
+  let selectedIndex;
+  const selectPoint = (index) => {
+    selectedIndex = Math.min(Math.max(index, 0), points.length - 1);
+    const { time, value } = points[selectedIndex];
     cursor.setAttribute("transform", `translate(${formatPoint({ time, value })})`);
-    setText("plot-value", `${value} ${UNIT_SYMBOLS.get(unit) ?? unit} at ${formatTime(time)}`);
+    setText("plot-value", `${formatValue(value, field)} at ${formatTime(time)}`);
   };
-  selectPoint(points.at(-1));
-  svg.onpointerleave = () => selectPoint(points.at(-1));
-  svg.onpointermove = (event) => {
+  selectPoint(Infinity);
+  svg.onpointerleave = (event) => void (event.pointerType === "mouse" && selectPoint(Infinity));
+  svg.onpointermove = svg.onpointerdown = (event) => {
     const x = event.clientX - svg.getBoundingClientRect().left;
-    selectPoint(points[findFirst(0, points.length - 1, (index) => computeX(points[index].time) >= x)]);
+    selectPoint(findFirst(0, points.length - 1, (index) => computeX(points[index].time) >= x));
+  };
+  svg.onkeydown = (event) => {
+    const pageStep = Math.ceil(points.length / 20);
+    const step = { ArrowLeft: -1, ArrowRight: 1, PageUp: -pageStep, PageDown: pageStep, Home: -Infinity, End: Infinity }[event.key];
+    if (step === undefined) return;
+    event.preventDefault();
+    selectPoint(selectedIndex + step);
   };
 }

@@ -1,17 +1,19 @@
 // The controls of the readings card, and the scans that they start.
 
-import { fetchJson } from "./api.js";
 import { createHtml, formatClock, formatDuration, formatQuantity, getElement, setText } from "./dom.js";
 import { renderPlot } from "./plot.js";
 import { addFieldGaps, describeClosedLoss, scanReadings } from "./readings.js";
+import { suggestStations } from "./suggestions.js";
 
 const RESCAN_INTERVAL_MS = 60_000;
 /** A larger scan is repeated only on request, or if it was incomplete and the peer has recovered. */
 const MAX_RESCAN_BYTES = 2_000_000;
-const SUGGESTION_COUNT = 12;
+const DAY_MS = 86_400_000;
 const SUGGESTION_DELAY_MS = 250;
 
 const [stationInput, fieldSelect, periodSelect] = ["station", "field", "period"].map(getElement);
+const dateInputs = ["first-date", "last-date"].map(getElement);
+const hasDates = () => periodSelect.value === "dates";
 let scan = null;
 /** Aborts the scan in progress. */
 let controller = null;
@@ -27,7 +29,7 @@ function renderFields() {
     for (const label in fields) if (Number.isFinite(fields[label])) labels.add(label);
   }
   const sorted = [...labels].sort();
-  const preferred = [fieldSelect.value, sorted.find((label) => /^(out)?temp/i.test(label)), sorted[0]];
+  const preferred = [localStorage.getItem("field"), sorted.find((label) => /^(out)?temp/i.test(label)), sorted[0]];
   fieldSelect.replaceChildren(...sorted.map((label) => createHtml("option", { value: label }, label)));
   fieldSelect.value = preferred.find((label) => labels.has(label)) ?? "";
   fieldSelect.hidden = labels.size === 0;
@@ -47,7 +49,7 @@ function describeGaps(gaps, subject) {
 function renderResult(scan, field) {
   if (scan.isUnknownStation) {
     const hint = scan.station === scan.station.trim() ? "" : " The name starts or ends with a space.";
-    return setResult(`No such station: a scan of ${scan.station} at ${formatClock(scan.end)} found no reading of any time.${hint}`, "warning");
+    return setResult(`No such station: a scan of ${scan.station} at ${formatClock(scan.scanTime)} found no reading of any time.${hint}`, "warning");
   }
   const selectGaps = (kind) => scan.gaps.filter((gap) => gap.kind === kind);
   const [unreadable, silent, absent, unloaded] = ["unreadable", "silent", "absent", "unloaded"].map(selectGaps);
@@ -57,7 +59,7 @@ function renderResult(scan, field) {
   const namedLoss = recentLoss ?? scan.closedLosses[0];
   const verdict = unreadable.length > 0 ? "Incomplete scan" : unloaded.length > 0 ? "Partial scan"
     : recentLoss ? "Possibly incomplete scan" : "Complete scan";
-  const sentences = [`${verdict} of ${scan.station} at ${formatClock(scan.end)}: ${count}.`];
+  const sentences = [`${verdict} of ${scan.station} at ${formatClock(scan.scanTime)}: ${count}.`];
   if (unreadable.length > 0) {
     sentences.push(`${formatQuantity(unreadable.length, "interval")} could not be read (${unreadable[0].reason}).`);
   }
@@ -78,14 +80,20 @@ function setResult(text, level) {
   getElement("scan-result").dataset.level = level;
 }
 
+/** Returns the start and the end. The last date is included, up to `now`. */
+function findPeriod(now) {
+  const [first, last] = dateInputs.map((input) => input.valueAsNumber);
+  return hasDates() ? [first, first < now ? Math.min(last + DAY_MS, now) : last + DAY_MS] : [now - periodSelect.value * 3_600_000, now];
+}
+
 async function loadStation(station) {
   controller?.abort();
   const { signal } = (controller = new AbortController());
-  const end = Date.now();
+  const scanTime = Date.now();
   hasRecoveredSinceScan = false;
-  const result = await scanReadings(station, end - periodSelect.value * 3_600_000, end, signal);
+  const result = await scanReadings(station, ...findPeriod(scanTime), signal);
   if (signal.aborted) return;
-  [scan, controller] = [result, null];
+  [scan, controller] = [{ ...result, scanTime }, null];
   renderFields();
   renderScan();
 }
@@ -97,20 +105,25 @@ function submitForm() {
   scan = controller = null;
   getElement("plot").replaceChildren();
   setText("plot-value", "");
+  getElement("gaps").hidden = true;
+  getElement("dates").hidden = !hasDates();
+  for (const input of [periodSelect, ...dateInputs]) localStorage.setItem(input.id, input.value);
   if (station === "" || station.includes("/")) {
     return setResult("Enter a station. Its name cannot contain “/”.", "warning");
+  }
+  const [start, end] = findPeriod(Date.now());
+  if (hasDates() && !(start < end && dateInputs.every((input) => input.validity.valid))) {
+    return setResult("Enter a first and a last date, in that order.", "warning");
   }
   localStorage.setItem("station", station);
   setResult(`Scanning ${station}…`, "unknown");
   loadStation(station);
 }
 
-/** Offers the stations from the typed text on. They are only a hint, so a failure is ignored. */
-async function suggestStations() {
-  const start = stationInput.value;
-  const page = await fetchJson("stations", { start, limit: SUGGESTION_COUNT }).catch(() => null);
-  if (!page || start !== stationInput.value) return;
-  getElement("stations").replaceChildren(...page.stations.map(({ station }) => createHtml("option", { value: station })));
+export function selectStation(station) {
+  stationInput.value = station;
+  submitForm();
+  getElement("station-card").scrollIntoView({ block: "nearest" });
 }
 
 /** Redraws the plot if its width has changed. */
@@ -124,7 +137,7 @@ export function renderStation() {
 function isRescanDue(status) {
   if (!scan || controller || status.degraded_range_count > 0) return false;
   if (hasRecoveredSinceScan && scan.gaps.some((gap) => gap.kind === "unreadable")) return true;
-  return scan.valueBytes <= MAX_RESCAN_BYTES && Date.now() - scan.end > RESCAN_INTERVAL_MS;
+  return scan.valueBytes <= MAX_RESCAN_BYTES && Date.now() - scan.scanTime > RESCAN_INTERVAL_MS;
 }
 
 /** Shows the last used station, or else one that this peer is near, and keeps its scan current. */
@@ -151,4 +164,9 @@ stationInput.addEventListener("input", () => {
   suggestionTimer = setTimeout(suggestStations, SUGGESTION_DELAY_MS);
 });
 periodSelect.addEventListener("change", submitForm);
-fieldSelect.addEventListener("change", () => scan && renderScan());
+fieldSelect.addEventListener("change", () => {
+  localStorage.setItem("field", fieldSelect.value);
+  if (scan) renderScan();
+});
+for (const input of [periodSelect, ...dateInputs]) input.value = localStorage.getItem(input.id) ?? input.value;
+getElement("dates").hidden = !hasDates();

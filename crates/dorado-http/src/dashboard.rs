@@ -27,11 +27,13 @@ const FILES: &[(&str, &str, &str)] = &[
     ("health.js", SCRIPT, include_str!("../dashboard/health.js")),
     ("history.js", SCRIPT, include_str!("../dashboard/history.js")),
     ("main.js", SCRIPT, include_str!("../dashboard/main.js")),
+    ("map.js", SCRIPT, include_str!("../dashboard/map.js")),
     ("network.js", SCRIPT, include_str!("../dashboard/network.js")),
     ("plot.js", SCRIPT, include_str!("../dashboard/plot.js")),
     ("readings.js", SCRIPT, include_str!("../dashboard/readings.js")),
     ("ring.js", SCRIPT, include_str!("../dashboard/ring.js")),
     ("station.js", SCRIPT, include_str!("../dashboard/station.js")),
+    ("suggestions.js", SCRIPT, include_str!("../dashboard/suggestions.js")),
 ];
 
 pub fn create_router() -> Router {
