@@ -135,6 +135,7 @@ def test_mirror_keeps_expired_readings(private_cluster: LocalCluster, tmp_path: 
     run_command(private_cluster, "network", "retention", "set", "30d", "--yes")
     wait_until("the readings have expired", lambda: not read_values(private_cluster))
     assert run_mirror(private_cluster, directory) == {"kept": 3}
+    assert "expired_before" in client.readings("a", aggregate="mean", every="day").attrs
     assert run_mirror(private_cluster, directory, "--prune") == {"removed": 3}
 
 

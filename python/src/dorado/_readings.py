@@ -3,6 +3,7 @@
 import json
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from datetime import datetime
 from itertools import count
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
@@ -64,16 +65,21 @@ class TableReader(Generic[TableType]):
         convert_table: Callable[[pa.Table], TableType],
         blocks: Sequence[Block] = (),
         closed_losses: Sequence[ClosedLoss] = (),
+        expired_before: datetime | None = None,
     ) -> None:
         self._request = request
         self._convert_table = convert_table
         self._blocks = list(blocks)
         self._is_resumed = bool(blocks)
         self._closed_losses = list(closed_losses)
+        self._expired_before = expired_before
 
     def read_table(self) -> TableType:
-        summary = ScanSummary(closed_losses=self._closed_losses)
+        summary = ScanSummary(
+            closed_losses=self._closed_losses, expired_before=self._expired_before
+        )
         self._blocks.extend(self._request.read_blocks(summary))
+        self._expired_before = summary.expired_before
         if summary.missing:
             raise IncompleteReadingsError(summary.missing, self)
         return self.build_table()
@@ -82,21 +88,26 @@ class TableReader(Generic[TableType]):
         request = self._request.select_missing(missing)
         blocks = [_remove_intervals(block, request.intervals) for block in self._blocks]
         blocks = [block for block in blocks if block]
-        return TableReader(request, self._convert_table, blocks, self._closed_losses)
+        return TableReader(
+            request, self._convert_table, blocks, self._closed_losses, self._expired_before
+        )
 
     def build_table(self) -> TableType:
         table = _join_blocks(self._blocks, must_sort=self._is_resumed)
-        return self._convert_table(_add_closed_losses(table, self._closed_losses))
+        return self._convert_table(_add_losses(table, self._closed_losses, self._expired_before))
 
 
-def _add_closed_losses(table: pa.Table, losses: Sequence[ClosedLoss]) -> pa.Table:
-    if not losses:
-        return table
+def _add_losses(
+    table: pa.Table, losses: Sequence[ClosedLoss], expired_before: datetime | None
+) -> pa.Table:
     attributes = json.loads((table.schema.metadata or {})[_ATTRIBUTES_KEY])
-    attributes["closed_losses"] = [
-        {"start": loss.start, "end": loss.end, "closed_at": loss.closed_at.isoformat()}
-        for loss in losses
-    ]
+    if losses:
+        attributes["closed_losses"] = [
+            {"start": loss.start, "end": loss.end, "closed_at": loss.closed_at.isoformat()}
+            for loss in losses
+        ]
+    if expired_before:
+        attributes["expired_before"] = expired_before.isoformat()
     return table.replace_schema_metadata({_ATTRIBUTES_KEY: json.dumps(attributes)})
 
 

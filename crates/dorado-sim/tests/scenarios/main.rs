@@ -16,6 +16,7 @@ mod closed_losses;
 mod damage;
 mod damage_reports;
 mod degraded_scans;
+mod digests;
 mod failed_designs;
 mod failed_disks;
 mod failure_detection;
