@@ -30,3 +30,21 @@ vanishes from its region. The delete is therefore conditional on the version tha
 
 A gap in the registry can hide any station. Reporting the registry's own keys as missing would be wrong: Python resumes a question within the missing keys, would find no station there, and
 would call the answer complete. So the whole requested interval is reported.
+
+## A first run
+
+One run of a debug build with 14 peers on loopback, at a load average of 190 on 32 cores, so the times are only leads. 40,000 stations had 20 readings each, and a quarter lay within 2° of the pole.
+Each region equalled a calculation with chord lengths in Python.
+
+| Python call | Stations | Time |
+| --- | --- | --- |
+| Within 50 km, the first call of its process | 1 | 1.2 s |
+| Within 50 km | 1 | 0.04 s |
+| Within 500 km, across the date line | 58 | 0.43 s |
+| Within 50 km of 88.5°N 179.9°E | 352 | 0.88 s |
+| Within 50 km, across the pole | 2,270 | 3.0 s |
+| The latest reading of all | 40,000 | 84 s |
+| The list of all | 40,000 | 55 s |
+
+The last two miss their targets of 10 s and 2 s by far. Each station costs two or more scans of ten holders. Longer steps of the skip scan would help only stations with few readings, so
+that was not built. The fix is a page in which each holder skips from station to station itself. It needs a rule for holders whose last entries differ, or are tombstones.
