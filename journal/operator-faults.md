@@ -39,3 +39,9 @@ the login's credential, which the owner can already read. A file with several st
 It comes from the template of `systemd-unit` through `sed`. While this was ported, the template gained two placeholders,
 which `sed` left in the unit without an error. A test now fails for that. Whether root can read the SMBIOS UUID is known
 only on the target machine, so `postinst` adds that setting as a drop-in.
+
+## Building the packages
+
+`packaging/build.sh amd64` took 34 processor minutes on an overloaded machine, over 10 of them in the last crate with its link-time optimization. The static binary has 45 MB, and the
+Debian package 13 MB. The binary resolved `localhost` for a forwarded upload; no DNS name was tried. The Arm build needs a standard library
+for Rust 1.95, and only that of 1.94 was available.
