@@ -100,6 +100,16 @@ impl ConnectionError {
         }
     }
 
+    /// Returns the error as that of an incomplete TLS handshake.
+    pub fn attribute_to_handshake(self) -> ConnectionError {
+        use ConnectionError::*;
+        match self {
+            Tls(rustls::Error::AlertReceived(rustls::AlertDescription::InternalError)) => Busy,
+            Tls(error) => Handshake(format!("TLS handshake failed: {error}")),
+            error => error,
+        }
+    }
+
     /// Logs the error, and returns it in the form that fails the connection's calls.
     pub fn report_failure(&self, address: SocketAddr) -> CallError {
         use ConnectionError::*;
@@ -190,7 +200,8 @@ impl Session {
         credentials: &Credentials,
     ) -> Result<Session, ConnectionError> {
         let address = socket.peer_addr()?;
-        Session::connect(Socket::from_tcp(socket)?, address, credentials).await
+        let tls = ClientConnection::new(credentials.client_config.clone(), address.ip().into())?;
+        Session::establish(Socket::from_tcp(socket)?, tls.into(), credentials).await
     }
 
     /// Returns the session of a direct QUIC connection, whose handshake is complete.
@@ -205,16 +216,6 @@ impl Session {
         Session { stream, peer, identity, wire_version, early_plaintext, handshake_bytes }
     }
 
-    /// Completes the handshake as the client.
-    pub async fn connect(
-        socket: Socket,
-        address: SocketAddr,
-        credentials: &Credentials,
-    ) -> Result<Session, ConnectionError> {
-        let tls = ClientConnection::new(credentials.client_config.clone(), address.ip().into())?;
-        Session::establish(socket, tls.into(), credentials).await
-    }
-
     /// Completes the handshake on an accepted socket.
     pub async fn accept(
         socket: Socket,
@@ -224,7 +225,8 @@ impl Session {
         Session::establish(socket, tls.into(), credentials).await
     }
 
-    async fn establish(
+    /// Completes the handshake of `tls`, which may have exchanged its first flights by other means.
+    pub async fn establish(
         socket: Socket,
         mut tls: rustls::Connection,
         credentials: &Credentials,
@@ -239,13 +241,7 @@ impl Session {
             // The alert tells the other end why. If it is lost, that end sees a closed connection.
             let _ = stream.poll_flush(&mut Context::from_waker(Waker::noop()));
         }
-        if let Err(ConnectionError::Tls(error)) = result {
-            if error == rustls::Error::AlertReceived(rustls::AlertDescription::InternalError) {
-                return Err(ConnectionError::Busy);
-            }
-            return Err(ConnectionError::Handshake(format!("TLS handshake failed: {error}")));
-        }
-        result?;
+        result.map_err(ConnectionError::attribute_to_handshake)?;
         let (identity, wire_version) = credentials.identify_peer(
             stream.tls.as_ref().and_then(|tls| tls.peer_certificates()).unwrap_or_default(),
         );

@@ -16,7 +16,7 @@ use rand::seq::SliceRandom;
 use tokio::sync::oneshot;
 
 use super::{
-    endpoint::QuicEndpoint,
+    handshake::{HandshakeOffer, OfferedHandshake, answer_offer},
     reachability::is_private,
     service::{ConnectReply, Dialler, Request, call_connection, call_service},
 };
@@ -134,17 +134,38 @@ impl Drop for SessionGuard<'_> {
 async fn dial_through_relay(
     shared: &Arc<Shared>,
     id: u64,
+    relay: (SocketAddr, PeerId),
+    relay_session: Option<Box<Session>>,
+    target: Contact,
+) -> Result<Box<Session>, ConnectionError> {
+    let has_offer = shared.nat.get_own_address().get_direct().is_none();
+    match request_introduction(shared, id, relay, relay_session, target, has_offer).await? {
+        Some(session) => Ok(session),
+        None => (request_introduction(shared, id, relay, None, target, true).await?)
+            .ok_or_else(|| ConnectionError::Protocol("the target has ignored an offer".to_owned())),
+    }
+}
+
+/// Returns `None` if the target requires an offer, because it cannot dial this peer.
+async fn request_introduction(
+    shared: &Arc<Shared>,
+    id: u64,
     (address, relay): (SocketAddr, PeerId),
     relay_session: Option<Box<Session>>,
     Contact { id: target, address: target_address }: Contact,
-) -> Result<Box<Session>, ConnectionError> {
+    has_offer: bool,
+) -> Result<Option<Box<Session>>, ConnectionError> {
+    let (handshake, offer) = match has_offer {
+        true => Some(OfferedHandshake::start(shared, address).await?).unzip(),
+        false => (None, None),
+    };
     let (sender, receiver) = oneshot::channel();
     shared.nat.awaited_sessions.lock().insert(target, sender);
     let mut guard = SessionGuard(shared, target, receiver);
 
     let own = shared.nat.get_own_address();
     let dialler = own.get_direct().map_or(Dialler::Relayed(own.address), Dialler::Direct);
-    let request = Request::Introduce { target, dialler };
+    let request = Request::Introduce { target, dialler, offer };
     let destination = Destination { address, peer: Some(relay) };
     let reply = {
         let mut pool = shared.pool.lock();
@@ -170,7 +191,7 @@ async fn dial_through_relay(
     let is_introduced = match session {
         // `relay` may be a former listener of `address`, and `target` may have dialled by itself.
         Some(_) => shared.pool.lock().has_established_connection(relay),
-        None => matches!(reply, Ok(ConnectReply::Connected | ConnectReply::Endpoint(_))),
+        None => !matches!(reply, Err(_) | Ok(ConnectReply::NotConnected(_))),
     };
     if is_introduced && address == target_address {
         shared.nat.clients.lock().remember_client(target);
@@ -178,26 +199,27 @@ async fn dial_through_relay(
     // A later session of the target, which may be dialling this peer too, must go to the pool.
     guard.2.close();
     if let Some(session) = session.or_else(|| guard.2.try_recv().ok()) {
-        return Ok(session);
+        return Ok(Some(session));
     }
     match reply.map_err(ConnectionError::Relay)? {
         // The target has had an answer from this peer, so another dial has taken its session.
         ConnectReply::Connected => Err(ConnectionError::Evicted),
-        ConnectReply::Endpoint(key) => {
+        ConnectReply::OfferRequired => Ok(None),
+        ConnectReply::Busy => Err(ConnectionError::Busy),
+        ConnectReply::Handshake { server_flight } => {
+            let Some(handshake) = handshake else { return Ok(None) };
             shared.nat.routes.lock().record_relay(target, relay).restart(Some(address));
-            let endpoint = QuicEndpoint::get_or_start(shared).await?;
             let dial = async {
                 while !shared.pool.lock().finish_introduction(id) {
                     tokio::time::sleep(ROOM_POLL_INTERVAL).await;
                 }
-                let socket = endpoint.connect(shared, target, key).await?;
-                Session::connect(socket, address, &shared.credentials).await.map(Box::new)
+                handshake.finish(&server_flight).await.map(Box::new)
             };
             // Each round trip passes through the relay, and so takes twice as long.
             let session = apply_timeout(2 * shared.get_silence_timeout(), dial).await;
             let session = session.map_err(ConnectionError::attribute_to_traversal)?;
             match session.peer == target {
-                true => Ok(session),
+                true => Ok(Some(session)),
                 false => Err(ConnectionError::WrongPeer { expected: target, actual: session.peer }),
             }
         }
@@ -216,8 +238,9 @@ pub(super) async fn introduce_peer(
     sender: PeerId,
     target: PeerId,
     dialler: Dialler,
+    offer: Option<HandshakeOffer>,
 ) -> Result<ConnectReply, String> {
-    let request = Request::Connect { peer: sender, dialler };
+    let request = Request::Connect { peer: sender, dialler, offer };
     let call = (shared.pool.lock().find_direct_connection(target))
         .map(|connection| call_connection(connection, &request));
     let not_connected = ConnectReply::NotConnected(shared.nat.get_own_address().get_direct());
@@ -234,12 +257,14 @@ pub(super) async fn connect_to_dialler(
     relay: PeerId,
     peer: PeerId,
     dialler: Dialler,
+    offer: Option<HandshakeOffer>,
 ) -> Result<ConnectReply, String> {
     let address = match dialler {
         Dialler::Relayed(address) => {
             shared.nat.clients.lock().remember_client(peer);
             address
         }
+        Dialler::Direct(_) if offer.is_some() => None,
         // The dialler has failed to pass through the same router.
         Dialler::Direct(address) if is_other_forwarded_port(shared, address) => None,
         Dialler::Direct(address) => {
@@ -252,7 +277,7 @@ pub(super) async fn connect_to_dialler(
             }
         }
     };
+    let Some(offer) = offer else { return Ok(ConnectReply::OfferRequired) };
     shared.nat.routes.lock().record_relay(peer, relay).restart(address);
-    let endpoint = QuicEndpoint::get_or_start(shared).await;
-    Ok(ConnectReply::Endpoint(endpoint.map_err(|error| error.to_string())?.get_key()))
+    answer_offer(shared, peer, offer).await.map_err(|error| error.to_string())
 }

@@ -6,33 +6,27 @@
 use std::{
     io,
     net::{IpAddr, Ipv4Addr, SocketAddr},
-    sync::{Arc, Weak},
+    sync::Arc,
 };
 
 use dorado_core::PeerId;
 use iroh::{
     Endpoint, EndpointAddr, EndpointId, TransportAddr,
     endpoint::{
-        Builder, ConnectError, ConnectingError, Connection, ConnectionError as QuicError, Incoming,
-        IncomingAddr, QuicTransportConfig, TransportErrorCode, presets,
+        Builder, ConnectOptions, Connection, QuicTransportConfig, presets,
         transports::{PathSelection, PathSelectionContext, PathSelector},
     },
 };
 
 use super::{
     datagrams::{RelayTransport, encode_address},
-    service::EndpointKey,
+    handshake::accept_connections,
+    service::{EndpointKey, Nonce},
 };
-use crate::{
-    listener::{HandshakeSlot, run_accepted_session},
-    liveness::apply_timeout,
-    quic::{JumpStartFactory, QuicStream},
-    socket::Socket,
-    tls::{ConnectionError, Session},
-    transport::Shared,
-};
+use crate::{quic::JumpStartFactory, tls::ConnectionError, transport::Shared};
 
-const STREAM_PROTOCOL: &[u8] = b"dorado-stream/1";
+/// Its length differs from that of a nonce.
+const STREAM_PROTOCOL: &[u8] = b"dorado-stream/2";
 /// The unacknowledged and unsent bytes of a connection: 25 Mbit/s at a round trip of 160 ms. More
 /// would move the backlog out of the outbox, where priorities apply.
 const WINDOW_BYTES: u32 = 512 << 10;
@@ -100,6 +94,12 @@ impl QuicEndpoint {
             .path_selector(Arc::new(DirectPathSelector))
             .transport_config(transport_config);
         let builder = bind_sockets(builder, shared.nat.listen_address)?;
+        #[cfg(test)]
+        let builder =
+            match shared.nat.is_punching_disabled.load(std::sync::atomic::Ordering::Relaxed) {
+                true => builder.clear_ip_transports(),
+                false => builder,
+            };
         let endpoint = builder.bind().await.map_err(io::Error::other)?;
         shared.spawn_task(accept_connections(Arc::downgrade(shared), endpoint.clone()));
         Ok(QuicEndpoint(endpoint))
@@ -112,8 +112,9 @@ impl QuicEndpoint {
     /// Starts a handshake with `protocol`, and returns once the peer at `address` has refused it.
     pub async fn send_handshake(&self, address: SocketAddr, protocol: &[u8]) {
         // The handshake ends before the other end would have to prove that it has this key.
-        let key = *iroh::SecretKey::generate().public().as_bytes();
-        let _ = connect_endpoint(&self.0, key, TransportAddr::Ip(address), protocol).await;
+        let id = iroh::SecretKey::generate().public();
+        let address = EndpointAddr::from_parts(id, [TransportAddr::Ip(address)]);
+        let _ = self.0.connect(address, protocol).await;
     }
 
     /// Returns the local port for the address family of `ip`.
@@ -122,82 +123,17 @@ impl QuicEndpoint {
         sockets.find(|address| address.is_ipv4() == ip.is_ipv4()).map(|address| address.port())
     }
 
-    /// Opens a stream to the endpoint `key` of `peer`, through the route to that peer.
+    /// Connects to the endpoint `key` of `peer`, which expects `nonce`, through the route to that peer.
     pub async fn connect(
         &self,
-        shared: &Arc<Shared>,
         peer: PeerId,
         key: EndpointKey,
-    ) -> Result<Socket, ConnectionError> {
-        let address = TransportAddr::Custom(encode_address(peer));
-        let connection = connect_endpoint(&self.0, key, address, STREAM_PROTOCOL).await?;
-        let streams = connection.open_bi().await.map_err(io::Error::from)?;
-        Ok(QuicStream::create_socket(shared, connection, streams))
+        nonce: Nonce,
+    ) -> io::Result<Connection> {
+        let id = EndpointId::from_bytes(&key).map_err(io::Error::other)?;
+        let address = EndpointAddr::from_parts(id, [TransportAddr::Custom(encode_address(peer))]);
+        let options = ConnectOptions::new().with_additional_alpns(vec![nonce.to_vec()]);
+        let connecting = self.0.connect_with_opts(address, STREAM_PROTOCOL, options).await;
+        connecting.map_err(io::Error::other)?.await.map_err(io::Error::other)
     }
-}
-
-async fn connect_endpoint(
-    endpoint: &Endpoint,
-    key: EndpointKey,
-    address: TransportAddr,
-    protocol: &[u8],
-) -> Result<Connection, ConnectionError> {
-    let id = EndpointId::from_bytes(&key).map_err(io::Error::other)?;
-    endpoint.connect(EndpointAddr::from_parts(id, [address]), protocol).await.map_err(|error| {
-        match error {
-            ConnectError::Connecting {
-                source:
-                    ConnectingError::ConnectionError {
-                        source: QuicError::ConnectionClosed(close), ..
-                    },
-                ..
-            } if close.error_code == TransportErrorCode::CONNECTION_REFUSED => {
-                ConnectionError::Busy
-            }
-            error => io::Error::other(error).into(),
-        }
-    })
-}
-
-async fn accept_connections(shared: Weak<Shared>, endpoint: Endpoint) {
-    while let Some(incoming) = endpoint.accept().await
-        && let Some(shared) = shared.upgrade()
-    {
-        let source = match incoming.remote_addr() {
-            // A redial sends its first packet on the earlier path and through the relay. After a
-            // Retry of one copy, the other would start a second handshake that never completes.
-            IncomingAddr::Ip(address) if shared.nat.punched_addresses.lock().contains(&address) => {
-                address
-            }
-            // A forged source address must not take a handshake slot.
-            IncomingAddr::Ip(_) if !incoming.remote_addr_validated() => {
-                let _ = incoming.retry();
-                continue;
-            }
-            IncomingAddr::Ip(address) => address,
-            _ => (Ipv4Addr::UNSPECIFIED, 0).into(),
-        };
-        match HandshakeSlot::acquire(&shared, source.ip()).await {
-            Some(slot) => drop(tokio::spawn(accept_connection(shared, incoming, source, slot))),
-            None => incoming.refuse(),
-        }
-    }
-}
-
-async fn accept_connection(
-    shared: Arc<Shared>,
-    incoming: Incoming,
-    source: SocketAddr,
-    mut slot: HandshakeSlot,
-) {
-    slot.record_input();
-    let handshake = async {
-        let connection = incoming.await.map_err(io::Error::other)?;
-        let streams = connection.accept_bi().await.map_err(io::Error::from)?;
-        let socket = QuicStream::create_socket(&shared, connection, streams);
-        Session::accept(socket, &shared.credentials).await.map(Box::new)
-    };
-    let handshake = slot.run_until_evicted(handshake);
-    let session = apply_timeout(2 * shared.get_silence_timeout(), handshake).await;
-    run_accepted_session(shared, slot, source, session).await;
 }

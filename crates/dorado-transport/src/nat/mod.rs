@@ -9,6 +9,7 @@ mod datagram_queue;
 mod datagrams;
 mod dial;
 mod endpoint;
+mod handshake;
 mod observation;
 mod port_mapping;
 mod reachability;
@@ -110,14 +111,17 @@ pub(crate) struct Nat {
     pub clients: Mutex<registration::Clients>,
     /// The last peers that have answered a dial themselves, each with that address.
     pub dialled_listeners: Mutex<recent_set::RecentSet<dorado_core::Contact>>,
-    /// The remote addresses of the last punched paths. QUIC has validated each.
-    pub punched_addresses: Mutex<recent_set::RecentSet<SocketAddr>>,
+    /// The dials that wait for a QUIC handshake from their target, by the nonce of their offer.
+    open_offers: Mutex<FxHashMap<service::Nonce, oneshot::Sender<iroh::endpoint::Incoming>>>,
     pub routes: Mutex<routes::Routes>,
     load_meter: Mutex<relay_load::LoadMeter>,
     /// The relayed packets that wait for the QUIC endpoint.
     inbox: OnceLock<mpsc::Sender<datagrams::Packets>>,
     /// Started on first use, so that a peer that needs none pays nothing for it.
     endpoint: OnceCell<endpoint::QuicEndpoint>,
+    /// Leaves the endpoint without UDP sockets, so that its connections stay relayed.
+    #[cfg(test)]
+    pub is_punching_disabled: AtomicBool,
     pub punched_connection_count: AtomicU64,
     pub relayed_connection_count: AtomicU64,
     pub forwarded_bytes: AtomicU64,
@@ -145,11 +149,13 @@ impl Nat {
             observations: Mutex::default(),
             clients: Mutex::default(),
             dialled_listeners: Mutex::default(),
-            punched_addresses: Mutex::default(),
+            open_offers: Mutex::default(),
             routes: Mutex::default(),
             load_meter: Mutex::new(relay_load::LoadMeter::new()),
             inbox: OnceLock::new(),
             endpoint: OnceCell::new(),
+            #[cfg(test)]
+            is_punching_disabled: AtomicBool::new(false),
             punched_connection_count: AtomicU64::new(0),
             relayed_connection_count: AtomicU64::new(0),
             forwarded_bytes: AtomicU64::new(0),

@@ -10,7 +10,7 @@ use dorado_core::{Contact, PeerId, wire};
 use dorado_net::{CallError, Destination, Reachability, TrafficClass};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{dial, reachability, registration, relay_load::RelayOffer};
+use super::{dial, handshake::HandshakeOffer, reachability, registration, relay_load::RelayOffer};
 use crate::{
     connection::{Connection, PendingCall},
     frame::FrameKind,
@@ -31,9 +31,10 @@ pub(super) enum Request {
     /// failure is noticed. The response is a [`RegisterReply`].
     Register { current_offer: Option<RelayOffer>, is_renewal: bool },
     /// Asks a relay to pass a `Connect` to `target`. The response is a [`ConnectReply`].
-    Introduce { target: PeerId, dialler: Dialler },
-    /// Tells a peer that `peer` wants a connection. The response is a [`ConnectReply`].
-    Connect { peer: PeerId, dialler: Dialler },
+    Introduce { target: PeerId, dialler: Dialler, offer: Option<HandshakeOffer> },
+    /// Tells a peer that `peer` wants a connection: through NATs if there is an `offer`, and otherwise
+    /// to its listener. The response is a [`ConnectReply`].
+    Connect { peer: PeerId, dialler: Dialler, offer: Option<HandshakeOffer> },
     /// Asks a peer to record the source of a QUIC handshake whose protocol is this nonce.
     Observe(Nonce),
     /// Opens a connection. The response is `()`.
@@ -76,8 +77,12 @@ pub(super) struct RegisterReply {
 pub(super) enum ConnectReply {
     /// The target has connected to the dialler.
     Connected,
-    /// The target accepts a QUIC connection at this endpoint.
-    Endpoint(EndpointKey),
+    /// The target cannot dial the dialler.
+    OfferRequired,
+    /// The target's answer to the offer. It has started a QUIC handshake.
+    Handshake { server_flight: Vec<u8> },
+    /// The target is at its connection limit.
+    Busy,
     /// The relay, which has this address, has no working connection to the target.
     NotConnected(Option<SocketAddr>),
 }
@@ -147,11 +152,11 @@ pub(crate) async fn answer_request(
             &registration::register_client(&shared, sender, observed_ip, current_offer, is_renewal)
                 .await?,
         ),
-        Request::Introduce { target, dialler } => {
-            wire::encode(&dial::introduce_peer(&shared, sender, target, dialler).await?)
+        Request::Introduce { target, dialler, offer } => {
+            wire::encode(&dial::introduce_peer(&shared, sender, target, dialler, offer).await?)
         }
-        Request::Connect { peer, dialler } => {
-            wire::encode(&dial::connect_to_dialler(&shared, sender, peer, dialler).await?)
+        Request::Connect { peer, dialler, offer } => {
+            wire::encode(&dial::connect_to_dialler(&shared, sender, peer, dialler, offer).await?)
         }
         Request::Observe(nonce) => {
             // The router of a mapped peer forwards only TCP.

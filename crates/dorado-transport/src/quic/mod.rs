@@ -30,7 +30,10 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-pub(crate) use self::{congestion::JumpStartFactory, stream::QuicStream};
+pub(crate) use self::{
+    congestion::JumpStartFactory,
+    stream::{QuicStream, TraversalConnection},
+};
 use crate::{
     Credentials,
     limiter::RateLimiter,

@@ -13,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::StreamExt;
-use iroh::{TransportAddr, endpoint::Connection};
+use iroh::endpoint::{Connection, IncomingZeroRttConnection};
 use noq::{ConnectionStats, RecvStream, SendStream};
 use tokio::{io::ReadBuf, task::AbortHandle};
 
@@ -27,39 +27,54 @@ use crate::{
 /// The liveness ticks, three silence timeouts, for which packets stand in for input on the stream.
 const MAX_STALLED_TICKS: u32 = 3 * crate::liveness::TICKS_PER_TIMEOUT;
 
+/// One end of a connection between peers behind NATs.
+#[derive(Clone)]
+pub(crate) enum TraversalConnection {
+    Connected(Connection),
+    /// It is written to before its handshake has ended.
+    Accepted(IncomingZeroRttConnection),
+}
+
+/// Evaluates `$action` with `$connection` bound to the connection inside a [`QuicConnection`].
+macro_rules! with_connection {
+    ($value:expr, $connection:ident => $action:expr) => {{
+        use TraversalConnection::{Accepted, Connected};
+        match $value {
+            QuicConnection::Direct { connection: $connection, .. } => $action,
+            QuicConnection::Traversal { connection: Connected($connection), .. } => $action,
+            QuicConnection::Traversal { connection: Accepted($connection), .. } => $action,
+        }
+    }};
+}
+
 /// Dropping it closes the connection.
 pub(super) enum QuicConnection {
     /// To or from a listener at `address`. QUIC's own handshake has authenticated the peers.
     Direct { connection: noq::Connection, address: SocketAddr },
     /// Between peers behind NATs, which authenticate each other inside the stream.
-    Traversal { connection: Connection, is_relayed: Arc<AtomicBool>, path_watcher: AbortHandle },
+    Traversal {
+        connection: TraversalConnection,
+        is_relayed: Arc<AtomicBool>,
+        path_watcher: AbortHandle,
+    },
 }
 
 impl QuicConnection {
     pub fn get_statistics(&self) -> ConnectionStats {
-        match self {
-            QuicConnection::Direct { connection, .. } => connection.stats(),
-            QuicConnection::Traversal { connection, .. } => connection.stats(),
-        }
+        with_connection!(self, connection => connection.stats())
     }
 
     pub fn get_close_reason(&self) -> Option<noq::ConnectionError> {
-        match self {
-            QuicConnection::Direct { connection, .. } => connection.close_reason(),
-            QuicConnection::Traversal { connection, .. } => connection.close_reason(),
-        }
+        with_connection!(self, connection => connection.close_reason())
     }
 }
 
 impl Drop for QuicConnection {
     fn drop(&mut self) {
-        match self {
-            QuicConnection::Direct { connection, .. } => connection.close(0u32.into(), &[]),
-            QuicConnection::Traversal { connection, path_watcher, .. } => {
-                path_watcher.abort();
-                connection.close(0u32.into(), &[]);
-            }
+        if let QuicConnection::Traversal { path_watcher, .. } = self {
+            path_watcher.abort();
         }
+        with_connection!(self, connection => connection.close(0u32.into(), &[]));
     }
 }
 
@@ -93,15 +108,22 @@ impl Drop for GaugeGuard<'_> {
     }
 }
 
-async fn watch_paths(shared: Arc<Shared>, connection: Connection, is_relayed: Arc<AtomicBool>) {
-    let mut snapshots = connection.paths_stream();
+async fn watch_paths(
+    shared: Arc<Shared>,
+    connection: TraversalConnection,
+    is_relayed: Arc<AtomicBool>,
+) {
     let mut _guard = GaugeGuard::new(&shared.nat.relayed_connection_count);
+    let connection = match connection {
+        TraversalConnection::Connected(connection) => connection,
+        // iroh punches a hole only once this has been awaited.
+        TraversalConnection::Accepted(connection) => match connection.handshake_completed().await {
+            Ok(connection) => connection,
+            Err(_) => return,
+        },
+    };
+    let mut snapshots = connection.paths_stream();
     while let Some(paths) = snapshots.next().await {
-        for path in paths.iter() {
-            if let TransportAddr::Ip(address) = path.remote_addr() {
-                shared.nat.punched_addresses.lock().insert(*address);
-            }
-        }
         let is_punched = paths.iter().any(|path| path.is_selected() && path.is_ip());
         is_relayed.store(!is_punched, Ordering::Relaxed);
         _guard = GaugeGuard::new(match is_punched {
@@ -136,7 +158,7 @@ impl QuicStream {
     /// Returns the socket of a connection between peers behind NATs.
     pub fn create_socket(
         shared: &Arc<Shared>,
-        connection: Connection,
+        connection: TraversalConnection,
         streams: (SendStream, RecvStream),
     ) -> Socket {
         let is_relayed = Arc::new(AtomicBool::new(true));

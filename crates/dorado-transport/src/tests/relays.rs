@@ -1,7 +1,5 @@
 //! The choice of relays, and the paths through them.
 
-use dorado_net::PathKind;
-
 use super::*;
 
 async fn start_relay(upload_mbit: u64) -> TestPeer {
@@ -18,6 +16,20 @@ async fn start_client(relay: &TestPeer) -> TestPeer {
     crate::nat::start_registration(client.get_shared(), relay.destination);
     wait_for_relay(&client, relay).await;
     client
+}
+
+/// Returns a client of `relay` whose connections to other clients stay relayed.
+async fn start_symmetric_client(relay: &TestPeer, options: TransportOptions) -> TestPeer {
+    let client = TestPeer::start_with(options).await;
+    client.get_shared().nat.is_punching_disabled.store(true, Ordering::Relaxed);
+    crate::nat::start_registration(client.get_shared(), relay.destination);
+    wait_for_relay(&client, relay).await;
+    client
+}
+
+/// Returns the destination at which other peers know `client`.
+fn get_contact(client: &TestPeer) -> Destination {
+    Destination { address: client.get_advertised_address().unwrap(), ..client.destination }
 }
 
 async fn wait_for_relay(client: &TestPeer, relay: &TestPeer) {
@@ -47,4 +59,27 @@ async fn path_is_direct_once_a_hole_is_punched() {
     wait_until("the path is punched", || caller.get_counters().punched_connection_count == 1).await;
     caller.assert_echo(destination).await;
     assert_eq!(caller.find_path(peer), Some(PathKind::Direct));
+}
+
+#[tokio::test]
+async fn connection_through_a_relay_authenticates_both_ends() {
+    let relay = start_relay(20).await;
+    let caller = start_symmetric_client(&relay, create_options(LONG_TIMEOUT)).await;
+    let callee = start_client(&relay).await;
+    let sender = caller.send_request(get_contact(&callee), "sender").await.unwrap();
+    assert_eq!(sender[..], caller.destination.peer.unwrap().0);
+    assert_eq!(caller.find_path(callee.destination.peer.unwrap()), Some(PathKind::Relayed));
+}
+
+#[tokio::test]
+async fn relay_that_misses_a_revocation_connects_no_revoked_peer() {
+    let relay = start_relay(20).await;
+    let (peer, revoked) = (start_client(&relay).await, start_client(&relay).await);
+    let subject = Subject::Peer(revoked.destination.peer.unwrap());
+    let revocation = RootKey::from_seed([1; 32]).sign_revocation(subject);
+    peer.get_shared().credentials.get_revocations().insert(revocation);
+    let result = peer.send_request(get_contact(&revoked), "echo").await;
+    assert_error(result, CallError::Incompatible, "is revoked");
+    revoked.send_request(get_contact(&peer), "echo").await.unwrap_err();
+    assert_eq!([peer.get_request_count(), revoked.get_request_count()], [0, 0]);
 }
