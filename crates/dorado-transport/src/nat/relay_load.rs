@@ -15,6 +15,8 @@ const AVERAGING_SECONDS: f64 = 2.0;
 const MAX_UPLINK_BYTES_PER_SECOND: u64 = 50_000_000 / 8;
 /// A new flow gets at least the inverse of this of a full uplink, because queues are fair.
 const FAIR_SHARE_DIVISOR: u64 = 8;
+/// A relay with this uptime counts as twice as slow as one that has run for long.
+const YOUNG_RELAY_SECONDS: f64 = 60.0;
 /// A move changes a client's contact everywhere, so it must reduce the delay to this fraction.
 const MAX_DELAY_RATIO: f64 = 0.8;
 
@@ -23,14 +25,18 @@ const MAX_DELAY_RATIO: f64 = 0.8;
 pub(super) struct RelayOffer {
     pub uplink_bytes_per_second: u64,
     pub other_client_count: u32,
+    pub uptime_seconds: u64,
 }
 
 impl RelayOffer {
     /// Returns a value proportional to the queueing delay, which is the utilization (clients over
     /// uplink) times the transmission time of a message (1 over uplink). It omits the current
-    /// traffic, which changes faster than clients should move.
+    /// traffic, which changes faster than clients should move. A peer that has just started has no
+    /// clients, but has not measured its uplink and is the most likely to stop.
     fn estimate_delay(self) -> f64 {
-        (f64::from(self.other_client_count) + 1.0) / (self.uplink_bytes_per_second as f64).powi(2)
+        let risk = 1.0 + YOUNG_RELAY_SECONDS / (1.0 + self.uptime_seconds as f64);
+        risk * (f64::from(self.other_client_count) + 1.0)
+            / (self.uplink_bytes_per_second as f64).powi(2)
     }
 
     /// Returns true if a client should leave the relay with the offer `current` for this one.
@@ -72,7 +78,8 @@ fn get_upload_rate(shared: &Shared) -> u64 {
 /// Returns this peer's offer as a relay that has `other_client_count` clients.
 pub(super) fn create_offer(shared: &Shared, other_client_count: u32) -> RelayOffer {
     let uplink_bytes_per_second = get_upload_rate(shared).min(MAX_UPLINK_BYTES_PER_SECOND);
-    RelayOffer { uplink_bytes_per_second, other_client_count }
+    let uptime_seconds = shared.started_at.elapsed().as_secs();
+    RelayOffer { uplink_bytes_per_second, other_client_count, uptime_seconds }
 }
 
 /// Returns the bytes per second that a new flow through this peer can expect.
@@ -97,6 +104,7 @@ mod tests {
             let create_offer = |index: usize, other_client_count| RelayOffer {
                 uplink_bytes_per_second: uplinks_mbit[index] * 125_000,
                 other_client_count,
+                uptime_seconds: 3600,
             };
             let mut moves = (0..N).flat_map(|old| (0..N).map(move |new| (old, new)));
             let Some((old, new)) = moves.find(|&(old, new)| {
@@ -109,6 +117,18 @@ mod tests {
             counts[old] -= 1;
             counts[new] += 1;
         }
+    }
+
+    #[test]
+    fn relay_attracts_clients_only_after_it_has_run_for_a_while() {
+        let create_offer = |other_client_count, uptime_seconds| RelayOffer {
+            uplink_bytes_per_second: 2_500_000,
+            other_client_count,
+            uptime_seconds,
+        };
+        assert!(!create_offer(0, 10).is_better_than(create_offer(3, 3600)));
+        assert!(create_offer(3, 3600).is_better_than(create_offer(0, 10)));
+        assert!(create_offer(0, 60).is_better_than(create_offer(3, 3600)));
     }
 
     #[test]
