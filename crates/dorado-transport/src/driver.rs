@@ -65,17 +65,18 @@ struct Limiters {
 }
 
 impl Limiters {
-    /// A relayed connection is charged to the limits as datagrams on the connection to its relay.
-    /// There its classes cannot be told apart, so it is only paced.
+    /// A relayed connection is charged to the download limit as datagrams on the connection to its
+    /// relay. There its classes cannot be told apart, so it pays for its upload in advance.
     fn select(receiver: &Receiver) -> Limiters {
         let Receiver { shared, is_relayed, delay_meter, .. } = receiver;
-        let create_throttle = |pacers: &Pacers, limit: &Option<Arc<RateLimiter>>| Throttle {
+        let create_throttle = |pacers: &Pacers, limit: Option<Arc<RateLimiter>>| Throttle {
             pacer: delay_meter.is_some().then(|| pacers.get_pacer(*is_relayed).limiter.clone()),
-            limit: limit.clone().filter(|_| !is_relayed),
+            limit,
         };
+        let download_limiter = shared.download_limiter.clone().filter(|_| !is_relayed);
         Limiters {
-            upload: create_throttle(&shared.upload_pacers, &shared.upload_limiter),
-            download: create_throttle(&shared.download_pacers, &shared.download_limiter),
+            upload: create_throttle(&shared.upload_pacers, shared.upload_limiter.clone()),
+            download: create_throttle(&shared.download_pacers, download_limiter),
         }
     }
 }
@@ -100,7 +101,7 @@ impl Driver {
         let handshake_bytes = session.handshake_bytes.sent + session.handshake_bytes.received;
         shared.link_bytes.fetch_add(overhead.get_link_bytes(handshake_bytes), Ordering::Relaxed);
         let limiters = Limiters::select(&receiver);
-        if let Some(limiter) = &limiters.upload.limit {
+        if let Some(limiter) = limiters.upload.limit.as_ref().filter(|_| !receiver.is_relayed) {
             limiter.settle_reservation(0, session.handshake_bytes.sent);
         }
         if let Some(limiter) = &limiters.download.limit {
@@ -198,7 +199,9 @@ impl Driver {
         })?;
         let read_bytes = if let Poll::Ready(read_bytes) = result { read_bytes } else { 0 };
         let credited_bytes = mem::take(&mut self.receiver.credited_bytes);
-        if let Some(limiter) = &self.limiters.upload.limit {
+        if let Some(limiter) =
+            self.limiters.upload.limit.as_ref().filter(|_| !self.receiver.is_relayed)
+        {
             limiter.charge_acknowledgements(self.overhead.get_acknowledgement_bytes(read_bytes));
         }
         if let Some(limiter) = &self.limiters.download.limit {
@@ -307,7 +310,13 @@ impl Driver {
             limiter.charge_acknowledgements(self.overhead.get_acknowledgement_bytes(wire_bytes));
         }
         if let Some(limiter) = &self.limiters.upload.limit {
-            let used_bytes = wire_bytes + self.overhead.get_header_bytes(wire_bytes);
+            let used_bytes = if self.receiver.is_relayed {
+                shared.nat.prepayment.add_bytes(wire_bytes, limiter.get_bytes_per_second());
+                wire_bytes
+            } else {
+                wire_bytes + self.overhead.get_header_bytes(wire_bytes)
+                    - shared.nat.prepayment.take_bytes(&batch)
+            };
             limiter.settle_reservation(allowances.iter().sum(), used_bytes);
         }
         if let Some(limiter) = &self.limiters.upload.pacer {

@@ -12,6 +12,7 @@ mod endpoint;
 mod handshake;
 mod observation;
 mod port_mapping;
+mod prepayment;
 mod reachability;
 mod recent_set;
 mod registration;
@@ -114,6 +115,7 @@ pub(crate) struct Nat {
     /// The dials that wait for a QUIC handshake from their target, by the nonce of their offer.
     open_offers: Mutex<FxHashMap<service::Nonce, oneshot::Sender<iroh::endpoint::Incoming>>>,
     pub routes: Mutex<routes::Routes>,
+    pub prepayment: prepayment::Prepayment,
     load_meter: Mutex<relay_load::LoadMeter>,
     /// The relayed packets that wait for the QUIC endpoint.
     inbox: OnceLock<mpsc::Sender<datagrams::Packets>>,
@@ -151,6 +153,7 @@ impl Nat {
             dialled_listeners: Mutex::default(),
             open_offers: Mutex::default(),
             routes: Mutex::default(),
+            prepayment: Default::default(),
             load_meter: Mutex::new(relay_load::LoadMeter::new()),
             inbox: OnceLock::new(),
             endpoint: OnceCell::new(),

@@ -83,3 +83,37 @@ async fn relay_that_misses_a_revocation_connects_no_revoked_peer() {
     revoked.send_request(get_contact(&peer), "echo").await.unwrap_err();
     assert_eq!([peer.get_request_count(), revoked.get_request_count()], [0, 0]);
 }
+
+/// Returns a relay, its client with an upload limit of 1 MB/s, and another client connected to that.
+async fn start_relayed_pair() -> [TestPeer; 3] {
+    let relay = TestPeer::start().await;
+    let upload_bytes_per_second = Some(1_000_000);
+    let options = TransportOptions { upload_bytes_per_second, ..create_options(LONG_TIMEOUT) };
+    let (caller, callee) =
+        (start_symmetric_client(&relay, options).await, start_client(&relay).await);
+    caller.assert_echo(get_contact(&callee)).await;
+    [relay, caller, callee]
+}
+
+fn create_sink_request(length: usize) -> Bytes {
+    [&b"sink"[..], &create_payload(0, length)].concat().into()
+}
+
+#[tokio::test]
+async fn relayed_background_call_yields_to_a_direct_foreground_call() {
+    let [relay, caller, callee] = start_relayed_pair().await;
+    let (request, server) = (create_sink_request(1_000_000), TestPeer::start().await);
+    let _call = caller.call(get_contact(&callee), Rebalance, request.clone(), None);
+    caller.send_request(server.destination, request).await.unwrap();
+    let forwarded_bytes = relay.get_counters().forwarded_bytes;
+    assert!(forwarded_bytes < 200_000, "forwarded_bytes={forwarded_bytes}");
+}
+
+#[tokio::test]
+async fn relayed_call_stays_within_the_upload_limit() {
+    let [_relay, caller, callee] = start_relayed_pair().await;
+    let started_at = tokio::time::Instant::now();
+    caller.send_request(get_contact(&callee), create_sink_request(1_000_000)).await.unwrap();
+    // This is a lower bound on time, which a slow machine cannot violate.
+    assert!(started_at.elapsed() > Duration::from_millis(900), "{:?}", started_at.elapsed());
+}
