@@ -97,7 +97,7 @@ pub(crate) fn forward_datagram(
 
 /// Passes a `Delivery` frame from `relay` to the QUIC endpoint.
 pub(crate) fn receive_datagram(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     relay: PeerId,
     packet_bytes: u32,
     payload: Bytes,
@@ -108,19 +108,26 @@ pub(crate) fn receive_datagram(
     let route = routes.record_relay(source, relay);
     if packet_bytes != ANNOUNCEMENT_MARKER {
         let _ = inbox.try_send(Packets { source, packet_bytes: packet_bytes as usize, contents });
-    } else {
-        route.record_announcement(decode_announcement(&contents)?);
+        return Ok(());
+    }
+    let announcement = decode_announcement(&contents)?;
+    route.record_announcement(announcement);
+    drop(routes);
+    if announcement.is_request {
+        send_datagram(shared, source, None);
     }
     Ok(())
 }
 
-fn send_datagram(shared: &Arc<Shared>, target: PeerId, transmit: &Transmit) {
+/// Sends an announcement to `target` if one is due, and `packets`, which have the given length each.
+pub(super) fn send_datagram(shared: &Arc<Shared>, target: PeerId, packets: Option<(usize, &[u8])>) {
     let own_relay_address = shared.nat.get_own_address().get_relay();
     let mut routes = shared.nat.routes.lock();
     let Some(route) = routes.find_route(target) else { return };
     let announcement = route.take_announcement(own_relay_address);
     let (relay_address, preferred_relay, last_relay) =
         (route.relay_address, route.get_preferred_relay(), route.last_relay);
+    let is_request_due = packets.is_some() && !route.has_recent_announcement();
     drop(routes);
     let submit = |connection: &Arc<Connection>, packet_bytes: u32, contents: &[u8]| {
         shared.record_use(connection);
@@ -139,7 +146,9 @@ fn send_datagram(shared: &Arc<Shared>, target: PeerId, transmit: &Transmit) {
     ];
     let find_connection = |relay: Option<PeerId>| pool.find_direct_connection(relay?).cloned();
     let relay = relays.into_iter().find(|relay| find_connection(*relay).is_some()).flatten();
-    let [connection, target_connection] = [relay, target_relay].map(find_connection);
+    let request_relay = own_relay.filter(|_| is_request_due && own_relay != relay);
+    let [connection, target_connection, request_connection] =
+        [relay, target_relay, request_relay].map(find_connection);
     [relay, target_relay].into_iter().flatten().for_each(|peer| pool.record_relayed_packets(peer));
     drop(pool);
     if let Some(announcement) = announcement {
@@ -150,9 +159,14 @@ fn send_datagram(shared: &Arc<Shared>, target: PeerId, transmit: &Transmit) {
         if let Some(connection) = target_connection.as_ref().or(connection.as_ref()) {
             submit(connection, ANNOUNCEMENT_MARKER, &packing::encode(&announcement));
         }
+        if let Some(connection) = &request_connection {
+            let request = Announcement { is_request: true, ..announcement };
+            submit(connection, ANNOUNCEMENT_MARKER, &packing::encode(&request));
+        }
     }
-    let packet_bytes = transmit.segment_size.unwrap_or(transmit.contents.len()) as u32;
-    connection.inspect(|connection| submit(connection, packet_bytes, transmit.contents));
+    if let Some((connection, (packet_bytes, contents))) = connection.zip(packets) {
+        submit(&connection, packet_bytes as u32, contents);
+    }
 }
 
 /// The path through relays, in the form that iroh takes.
@@ -187,7 +201,8 @@ impl CustomSender for RelayTransport {
         transmit: &Transmit<'_>,
     ) -> Poll<io::Result<()>> {
         if let Some((shared, id)) = self.0.upgrade().zip(destination.data().try_into().ok()) {
-            send_datagram(&shared, PeerId(id), transmit);
+            let packet_bytes = transmit.segment_size.unwrap_or(transmit.contents.len());
+            send_datagram(&shared, PeerId(id), Some((packet_bytes, transmit.contents)));
         }
         Poll::Ready(Ok(()))
     }

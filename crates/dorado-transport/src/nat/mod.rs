@@ -65,6 +65,37 @@ pub(crate) fn start_registration(
     shared.spawn_task(async move { drop(registration::keep_relay(&client, relay).await) });
 }
 
+/// Sends a packet to `target` on a route without announcements, as after an idle period. No QUIC
+/// connection exists, so no keep-alive is sent.
+#[cfg(test)]
+pub(crate) async fn send_first_packet(
+    shared: &std::sync::Arc<crate::transport::Shared>,
+    target: dorado_net::Destination,
+) {
+    let (peer, relay) = (target.peer.unwrap(), shared.pool.lock().find_listener(target.address));
+    start_endpoint(shared).await;
+    shared.nat.routes.lock().record_relay(peer, relay.unwrap()).restart(Some(target.address));
+    datagrams::send_datagram(shared, peer, Some((6, b"packet")));
+}
+
+#[cfg(test)]
+pub(crate) async fn start_endpoint(shared: &std::sync::Arc<crate::transport::Shared>) {
+    endpoint::QuicEndpoint::get_or_start(shared).await.unwrap();
+}
+
+/// Returns the relay through which `peer` was last heard, if it has announced that route.
+#[cfg(test)]
+pub(crate) fn find_announced_relay(
+    shared: &crate::transport::Shared,
+    peer: PeerId,
+) -> Option<PeerId> {
+    let mut routes = shared.nat.routes.lock();
+    routes
+        .find_route(peer)
+        .filter(|route| route.has_recent_announcement())
+        .map(|route| route.last_relay)
+}
+
 /// How this peer can be reached.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct OwnAddress {

@@ -5,6 +5,7 @@
 //! connected to it. So each end sends *announcements* through the other end's relay. They name the
 //! sender's own relay, and their arrival shows that the route works. Without a recent one, packets
 //! go through the receiver's relay. A connection so outlives either relay, however that fails.
+//! Such a sender also requests an announcement through its own relay, in case the other has failed.
 //!
 //! A relay writes its free uplink into each announcement, and the receiver passes that on in its own.
 //! So a sender knows that of both relays, and moves connections off its own if that has much less.
@@ -27,13 +28,15 @@ const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_millis(1500);
 /// share the receiver's relay.
 const MIN_FREE_RATIOS: Range<f64> = 0.2..0.6;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Announcement {
     /// The address of the sender's relay, and its free uplink in bytes per second, or 0 if unknown.
     pub relay_address: Option<SocketAddr>,
     pub relay_free_rate: u32,
     /// The free uplink of the relay that has passed this announcement on.
     pub forwarder_free_rate: u32,
+    /// True if it went through the sender's own relay, and only asks for an announcement.
+    pub is_request: bool,
 }
 
 /// What this peer knows about reaching one other.
@@ -59,6 +62,9 @@ impl Route {
     /// Applies an announcement that has arrived through `last_relay`.
     pub fn record_announcement(&mut self, announcement: Announcement) {
         self.relay_address = announcement.relay_address.or(self.relay_address);
+        if announcement.is_request {
+            return;
+        }
         self.free_rates = [announcement.forwarder_free_rate, announcement.relay_free_rate];
         self.received_announcement = Some((self.last_relay, Instant::now()));
     }
@@ -72,11 +78,14 @@ impl Route {
     /// Returns the relay to which the other peer has recently shown a connection, unless the other
     /// peer's own relay is preferable by its free uplink.
     pub fn get_preferred_relay(&self) -> Option<PeerId> {
-        let (relay, received_at) = self.received_announcement?;
+        let (relay, _) = self.received_announcement?;
         let [free_rate, other_free_rate] = self.free_rates.map(f64::from);
-        (received_at.elapsed() < ANNOUNCEMENT_LIFETIME
-            && free_rate >= self.min_free_ratio * other_free_rate)
+        (self.has_recent_announcement() && free_rate >= self.min_free_ratio * other_free_rate)
             .then_some(relay)
+    }
+
+    pub fn has_recent_announcement(&self) -> bool {
+        self.received_announcement.is_some_and(|(_, time)| time.elapsed() < ANNOUNCEMENT_LIFETIME)
     }
 
     /// Returns an announcement of `own_relay_address` if one is due, and records it as sent.
@@ -94,6 +103,7 @@ impl Route {
                 relay_address: own_relay_address,
                 relay_free_rate: self.free_rates[0],
                 forwarder_free_rate: 0,
+                is_request: false,
             }
         })
     }
@@ -155,7 +165,12 @@ mod tests {
         port: u16,
         [forwarder_free_rate, relay_free_rate]: [u32; 2],
     ) -> Announcement {
-        Announcement { relay_address: create_address(port), relay_free_rate, forwarder_free_rate }
+        Announcement {
+            relay_address: create_address(port),
+            relay_free_rate,
+            forwarder_free_rate,
+            is_request: false,
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -117,3 +117,21 @@ async fn relayed_call_stays_within_the_upload_limit() {
     // This is a lower bound on time, which a slow machine cannot violate.
     assert!(started_at.elapsed() > Duration::from_millis(900), "{:?}", started_at.elapsed());
 }
+
+#[tokio::test]
+async fn idle_route_moves_to_the_relay_of_its_sender_if_that_of_its_receiver_is_silent() {
+    let (own_relay, other_relay) = (start_relay(20).await, start_relay(20).await);
+    let (sender, receiver) = (start_client(&own_relay).await, TestPeer::start().await);
+    let proxy = Proxy::start(other_relay.destination).await;
+    crate::nat::start_registration(receiver.get_shared(), proxy.destination);
+    wait_for_relay(&receiver, &other_relay).await;
+    crate::nat::start_endpoint(receiver.get_shared()).await;
+    sender.assert_echo(other_relay.destination).await;
+    receiver.assert_echo(own_relay.destination).await;
+    proxy.delay.send_replace(LONG_TIMEOUT);
+
+    crate::nat::send_first_packet(sender.get_shared(), get_contact(&receiver)).await;
+    let peer = receiver.destination.peer.unwrap();
+    let find_relay = || crate::nat::find_announced_relay(sender.get_shared(), peer);
+    wait_until("the route is announced", || find_relay() == own_relay.destination.peer).await;
+}
