@@ -41,7 +41,7 @@ const FIELDS: [Field; 14] = [
     define_field(("humidity2", "%"), 0, 60.0, [12.0, 20.0, 2.0], 0.0),
     define_field(("humidity", "%"), 0, 62.0, [-16.0, 18.0, 2.0], 0.0),
     define_field(("humidityin", "%"), 0, 45.0, [-2.0, 8.0, 0.8], 0.0),
-    define_field(("rainin", "in"), 2, -0.1, [0.0, 0.2, 0.02], 0.0),
+    define_field(("rainin", "in"), 2, -0.07, [0.0, 0.2, 0.02], 0.0),
     define_field(("temp2f", "degF"), 1, 55.0, [8.0, 12.0, 0.4], f64::MIN),
     define_field(("tempf", "degF"), 1, 54.0, [10.0, 14.0, 0.5], f64::MIN),
     define_field(("tempinf", "degF"), 1, 69.0, [2.0, 3.0, 0.1], f64::MIN),

@@ -83,7 +83,11 @@ impl Recovery {
             match self.coordinator.write_upload(request, approve, authority, self.timeout).await {
                 Err(RequestError::ConditionFailed { .. }) => {}
                 // In a full network, merging the later pages frees space for another run.
-                Err(RequestError::Unavailable(_) | RequestError::Backlogged) => break,
+                Err(
+                    RequestError::Unavailable(_)
+                    | RequestError::Backlogged
+                    | RequestError::Overloaded(_),
+                ) => break,
                 result => return result.map(|_| true),
             }
         }
