@@ -8,7 +8,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    HashInterval,
+    HashInterval, Key,
     placement::{PeerLoad, count_zone_members},
     quorum::SLOT_COUNT,
 };
@@ -41,6 +41,20 @@ const PARTITION_SPLIT_FRACTION: f64 = 0.8;
 const TARGET_FRACTION: f64 = 0.6;
 /// The time of a write to new holders on home links.
 const WRITE_SECONDS: f64 = 0.5;
+
+/// The last writes of a partition that show whether it still has an append point.
+const ORDER_SAMPLE_COUNT: usize = 32;
+
+/// Returns true if a key divides a partition's last writes, which `recent_keys` has newest first. The
+/// newer half then lies on both sides of the median, while at an append point it lies on one.
+pub fn is_divided_by_key(recent_keys: &[Key]) -> bool {
+    let Some(keys) = recent_keys.get(..ORDER_SAMPLE_COUNT) else { return false };
+    let mut sorted = Vec::from_iter(keys);
+    let median = *sorted.select_nth_unstable(ORDER_SAMPLE_COUNT / 2).1;
+    let newer = &keys[..ORDER_SAMPLE_COUNT / 2];
+    let lower_count = newer.iter().filter(|key| *key < median).count();
+    3 * lower_count.min(newer.len() - lower_count) >= newer.len()
+}
 
 /// The thresholds of splits by load.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
 
 use dorado_core::{
     Activity, Direction, Key, KeyInterval, SlotSet,
-    hotspot::{NETWORK_SAMPLE_SIZE, NetworkLoad},
+    hotspot::{NETWORK_SAMPLE_SIZE, NetworkLoad, is_divided_by_key},
     paxos::Decree,
     reconfiguration::Successor,
     survey::Reports,
@@ -131,6 +131,12 @@ impl Maintenance {
                 self.holder.access_meter(|meter| meter.get_last_bytes(&task.range.rectangle));
             policy.is_warm(load.min(self.holder.convert_to_load(byte_count)), current.hashes)
         };
+        // Such a partition costs every scan its requests, and one range could carry the load.
+        let is_needless = || {
+            current.is_partition()
+                && !policy.is_warm(load, current.hashes)
+                && is_divided_by_key(&self.regions.list_recent_keys(&current.interval))
+        };
         let activity = match current.activity {
             Activity::Cold if current.is_partition() && is_epoch_mature && is_warm() => {
                 successor.set_merging(false);
@@ -138,6 +144,7 @@ impl Maintenance {
             }
             Activity::Cold => return false,
             _ if is_epoch_mature && policy.has_cooled(load, current.hashes) => Activity::Cold,
+            Activity::Hot if is_epoch_mature && is_needless() => Activity::Cold,
             _ => match self.move_hot_slot(task, reports, successor).await {
                 SpreadingStep::Moved if current.is_partition() => Activity::Spreading,
                 SpreadingStep::Moved => Activity::Hot,

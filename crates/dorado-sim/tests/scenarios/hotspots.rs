@@ -29,6 +29,15 @@ pub fn build_hotspot_options() -> ClusterOptions {
 
 /// Writes the key of each number in turn, through random peers, until the process is killed.
 fn start_writes(cluster: &Cluster, format_key: fn(usize) -> String) -> Process {
+    start_writes_at_rate(cluster, WRITE_RATE, format_key)
+}
+
+/// Does the same with `write_rate` writes per failure timeout.
+fn start_writes_at_rate(
+    cluster: &Cluster,
+    write_rate: u32,
+    format_key: fn(usize) -> String,
+) -> Process {
     let (process, cluster) = (cluster.create_process(), cluster.clone());
     let runtime = process.clone();
     process.as_runtime().spawn(async move {
@@ -39,7 +48,7 @@ fn start_writes(cluster: &Cluster, format_key: fn(usize) -> String) -> Process {
             runtime.as_runtime().spawn(async move {
                 drop(client.write(client.choose_running_peer(), write).await);
             });
-            cluster.sleep(FAILURE_TIMEOUT / WRITE_RATE).await;
+            cluster.sleep(FAILURE_TIMEOUT / write_rate).await;
         }
     });
     process
@@ -93,6 +102,20 @@ fn append_point_is_partitioned_and_merges_when_it_cools() {
         writers.kill();
         let is_merged = || cluster.list_ranges().iter().all(|range| !range.is_partition());
         assert!(cluster.wait_until(100 * FAILURE_TIMEOUT, is_merged).await);
+    });
+}
+
+/// The later load is 0.4 of the one at which a range may split, and 3 times the one at which it cools.
+#[test]
+fn partitions_merge_when_a_key_divides_their_remaining_load() {
+    run_script(build_hotspot_options(), async |cluster| {
+        partition_station(cluster).await.kill();
+        let format_key = |number| format!("b{}/{number:06}", number % 9);
+        let writers = start_writes_at_rate(cluster, WRITE_RATE / 10, format_key);
+        let is_merged = || cluster.list_ranges().iter().all(|range| !range.is_partition());
+        let has_merged = cluster.wait_until(150 * FAILURE_TIMEOUT, is_merged).await;
+        assert!(has_merged, "{:?}", list_hot_ranges(cluster));
+        writers.kill();
     });
 }
 
