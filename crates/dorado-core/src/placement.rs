@@ -110,6 +110,34 @@ pub fn count_zone_members<'a>(zone: &str, loads: impl IntoIterator<Item = &'a Pe
 /// A peer that answered a probe.
 pub type Candidate = (Contact, PeerLoad);
 
+/// Finds the candidates that would soon have to pass a slot on. An empty peer has the lowest load
+/// however small it is, so it would otherwise be the first choice.
+#[derive(Clone, Copy, Debug)]
+pub struct SizeFilter {
+    /// The size that the slot will reach at its present rate, before its range splits.
+    expected_bytes: u64,
+    mean_bytes: f32,
+    /// False if most holders lack the space for that size too.
+    requires_space: bool,
+}
+
+impl SizeFilter {
+    /// Returns the filter for a slot of `holders` that will reach `expected_bytes`, in a network whose
+    /// mean load is `mean`.
+    pub fn new(expected_bytes: u64, mean: LoadLevel, holders: &[PeerLoad]) -> SizeFilter {
+        let fitting_count = holders.iter().filter(|load| load.has_capacity(expected_bytes)).count();
+        let requires_space = 2 * fitting_count > holders.len();
+        SizeFilter { expected_bytes, mean_bytes: mean.bytes, requires_space }
+    }
+
+    /// Returns false if the slot would outgrow the space of `load`, or the share of a small weight.
+    pub fn accepts_peer(&self, load: &PeerLoad) -> bool {
+        let level_bytes = load.get_level().bytes + load.weight.normalize(self.expected_bytes);
+        (load.weight >= Weight::default() || level_bytes <= self.mean_bytes)
+            && (!self.requires_space || load.has_capacity(self.expected_bytes))
+    }
+}
+
 /// Returns the disk bytes that one slot of a range takes.
 pub fn estimate_slot_bytes(summary: &RegionSummary) -> u64 {
     SLOT_BYTES

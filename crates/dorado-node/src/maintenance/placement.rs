@@ -7,8 +7,9 @@ use dorado_core::{
     descriptor::EarlierHolder,
     placement::{
         Candidate, MAX_ZONE_SLOTS, MOVE_CANDIDATE_COUNT, PeerLoad, REPLACEMENT_CANDIDATE_COUNT,
-        count_zone_members, estimate_slot_bytes, take_replacement,
+        SizeFilter, count_zone_members, estimate_slot_bytes, take_replacement,
     },
+    quorum::DATA_FRAGMENT_COUNT,
     rebalancing::{MoveContext, choose_move},
     reconfiguration::Successor,
     row::RegionSummary,
@@ -20,6 +21,8 @@ use super::Maintenance;
 use crate::rpc::messages::{Probe, ProbeReply};
 
 const MAX_ZONE_RETRIES: u32 = 3;
+/// How far ahead the growth of a slot counts against a small peer.
+const GROWTH_SECONDS: u64 = 900;
 
 impl Maintenance {
     /// Gives the `replaced` slots to other peers, as far as it finds some.
@@ -57,6 +60,7 @@ impl Maintenance {
         let mut entering = Vec::new();
         let mut others = Some(self.list_other_outsiders(current, &candidates));
         let slot_bytes = estimate_slot_bytes(summary);
+        let size_filter = self.build_size_filter(current, reports, summary);
         let mut unassigned = replaced;
         // The spares choose first, so that no other slot takes one of them. A spare that has just
         // failed as the holder is only a candidate like any earlier holder.
@@ -102,6 +106,14 @@ impl Maintenance {
             if candidates.iter().any(is_preferred) {
                 eligible.retain(|(contact, _)| {
                     current.find_spare(contact.id).is_none_or(|spared_index| spared_index == index)
+                });
+            }
+            if candidates
+                .iter()
+                .any(|other| is_preferred(other) && size_filter.accepts_peer(&other.1))
+            {
+                eligible.retain(|(contact, load)| {
+                    size_filter.accepts_peer(load) || earlier.contains(&contact.id)
                 });
             }
             let Some((contact, load)) =
@@ -192,13 +204,27 @@ impl Maintenance {
             let others = self.runtime.sample_items(others, REPLACEMENT_CANDIDATE_COUNT);
             candidates.extend(self.ring.probe_for_range(others, Some(current)).await);
         }
+        let size_filter = self.build_size_filter(current, reports, summary);
+        let mut large_candidates = candidates.clone();
+        large_candidates.retain(|(_, load)| size_filter.accepts_peer(load));
+        // A small peer is better than none for a slot that cannot stay.
+        let lacks_space = |load: &PeerLoad| {
+            load.is_full(context.slot_bytes)
+                || load.get_repairable_bytes()
+                    < load.backlog_bytes.saturating_add(context.slot_bytes)
+        };
+        let is_required = required_count > 0 || loads.iter().any(lacks_space);
+        if !is_required || choose_move(&loads, &large_candidates, &context).is_some() {
+            candidates = large_candidates;
+        }
         let Some((slot_index, candidate_index)) = choose_move(&loads, &candidates, &context) else {
             return;
         };
         // An exchange with the slot's spare moves no data.
         let spares = current.list_spares(slot_index).map(|spare| spare.contact);
         let spares = spares.filter(|contact| self.is_outsider(current, contact)).collect();
-        let spares = self.ring.probe_for_range(spares, Some(current)).await;
+        let mut spares = self.ring.probe_for_range(spares, Some(current)).await;
+        spares.retain(|(_, load)| is_required || size_filter.accepts_peer(load));
         let contact = match choose_move(&loads, &spares, &context) {
             Some((index, spare_index)) if index == slot_index => spares[spare_index].0,
             _ => candidates[candidate_index].0,
@@ -224,6 +250,19 @@ impl Maintenance {
             let spare = EarlierHolder { contact: outgoing, slot_index: slot_index as u8 };
             successor.change_spares(SpareChange::Add(spare));
         }
+    }
+
+    pub(super) fn build_size_filter(
+        &self,
+        current: &Descriptor,
+        reports: &Reports,
+        summary: &RegionSummary,
+    ) -> SizeFilter {
+        let slot_bytes = estimate_slot_bytes(summary);
+        let growth_bytes = self.regions.compute_write_rate(&current.interval) * GROWTH_SECONDS;
+        let max_bytes = slot_bytes.max(self.config.range_size_bytes / DATA_FRAGMENT_COUNT as u64);
+        let expected_bytes = max_bytes.min(slot_bytes + growth_bytes);
+        SizeFilter::new(expected_bytes, self.ring.get_mean_load(), &reports.list_loads())
     }
 
     fn build_move_context(

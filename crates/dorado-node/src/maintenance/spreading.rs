@@ -123,7 +123,9 @@ impl Maintenance {
         let holders = Vec::from_iter(holders);
         let loads = reports.list_loads();
         holders.iter().find(|(_, traffic)| traffic.hot_slot_count >= 2)?;
-        let slot_bytes = estimate_slot_bytes(&reports.find_largest_summary()?);
+        let summary = reports.find_largest_summary()?;
+        let slot_bytes = estimate_slot_bytes(&summary);
+        let size_filter = self.build_size_filter(current, reports, &summary);
         // The leader's slot goes first, which takes the proposals off the congested holders.
         let choose_slot = |reply: &TrafficReply| {
             choose_hot_move(&holders, (&reply.load, reply.traffic), slot_bytes, task.slot_index?)
@@ -132,7 +134,9 @@ impl Maintenance {
         for _ in 0..if is_spreading { SPREADING_SEARCH_COUNT } else { 1 } {
             let contacts = self.choose_contacts(current, &loads, 0, HOT_CANDIDATE_COUNT);
             let mut candidates = self.probe_traffic(contacts).await;
-            candidates.retain(|(_, reply)| choose_slot(reply).is_some());
+            candidates.retain(|(_, reply)| {
+                size_filter.accepts_peer(&reply.load) && choose_slot(reply).is_some()
+            });
             candidates.sort_by_key(|(_, reply)| (reply.traffic.hot_slot_count, reply.traffic.load));
             for (contact, TrafficReply { traffic, .. }) in candidates {
                 // Other ranges may have chosen the same peer since.

@@ -95,3 +95,35 @@ fn peers_with_a_quarter_of_the_uplink_hold_few_slots_but_keep_spares() {
         assert!(spare_ratio >= 0.5, "slow peers have {spare_ratio} of the spares of the others");
     });
 }
+
+/// An empty peer has the lowest load, so it once got the slots of misplaced and of failed holders.
+#[test]
+fn peers_that_are_too_small_for_one_slot_get_none() {
+    let is_small = |id: dorado_core::PeerId| id.0[0].is_multiple_of(6);
+    let configure_node = build_options(8).configure_node;
+    let options = ClusterOptions {
+        configure_node: Arc::new(move |config| {
+            configure_node(config);
+            let rate = if is_small(config.contact.id) { 25_000 } else { 2_500_000 };
+            config.upload_bytes_per_second = Some(rate);
+        }),
+        ..build_options(8)
+    };
+    run_script(options, async |cluster| {
+        cluster.start_network(48).await.unwrap();
+        wait_until_stable(cluster).await;
+        let first_holders = cluster.list_holders(b"");
+        for reading in 0..8 {
+            let build_reading = |station| build_put(cluster, &format!("{station:02}/{reading:02}"));
+            let writes = (0..STATION_COUNT).map(build_reading).collect();
+            assert!(cluster.write_batch(reading, writes).await.unwrap().iter().all(Result::is_ok));
+            cluster.sleep(2 * FAILURE_TIMEOUT).await;
+        }
+        wait_until_stable(cluster).await;
+        for peer in (0..48).filter(|peer| !first_holders.contains(peer)) {
+            let status = cluster.get_node(peer).unwrap().get_status();
+            let fragment_count = status.fragments_written + status.fragments_repaired;
+            assert!(!is_small(status.peer_id) || fragment_count == 0, "peer {peer}: {status:?}");
+        }
+    });
+}
