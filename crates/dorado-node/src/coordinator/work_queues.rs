@@ -113,11 +113,13 @@ impl WorkQueues {
             let (start_time, start_bytes) = (runtime.now(), count_bytes());
             runtime.sleep(TICK_INTERVAL).await;
             let (duration, end_bytes) = (runtime.now() - start_time, count_bytes());
+            let uplink_rate = self.rpc.get_traffic_counters().uplink_bytes_per_second;
+            let link_rates = [uplink_rate.or(self.link_limits[0]), self.link_limits[1]];
             let [is_uplink_idle, is_downlink_idle] = std::array::from_fn(|index| {
                 let rate = (end_bytes[index] - start_bytes[index]) as f64 / duration.as_secs_f64();
                 // A late tick shows that this peer's CPU is what keeps its links idle.
                 duration < TICK_INTERVAL + TICK_INTERVAL / 5
-                    && self.link_limits[index].is_some_and(|limit| rate < limit as f64 / 2.0)
+                    && link_rates[index].is_some_and(|limit| rate < limit as f64 / 2.0)
             });
             let is_ticking = self.update_state(|state, now| {
                 let has_back_pressure =

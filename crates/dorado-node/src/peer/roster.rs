@@ -101,7 +101,7 @@ impl Peer {
             is_leaving: load.is_leaving,
             used_bytes: self.holder.regions.get_usage().disk_bytes,
             free_bytes: load.free_bytes.unwrap_or(0),
-            upload_bytes_per_second: self.ring.config.upload_bytes_per_second,
+            upload_bytes_per_second: self.ring.get_uplink_rate(),
         };
         RosterEntry {
             address: contact.address,
