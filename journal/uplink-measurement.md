@@ -46,3 +46,12 @@ These are leads: `field`, `large`, 35 peers, seed 1, one run each, on an oversub
 The p99 of scans stayed above 15 s. The slow relays were still at 91%, and every failure entered through a peer behind a symmetric NAT.
 
 The cost: the other peers hold 1.3 times the slots, and fill first.
+
+## Weights made empty peers attractive
+
+The first run of 70 peers with weights failed 146 of 2,311 writes, 138 of them of the busiest station. Its append point had been given to three of the benchmark's readers,
+which have 1 MB and restart after each scan. A load is bytes over weight, so an empty peer has the lowest one however small it is, and the slot of an append point is small when it moves.
+The same mistake made about 200 of the preload's 1,000 epochs move a slot from a fast peer to a slow or relayed one, which then had to pass it on.
+
+Now a candidate is judged with the slot at the size that it will reach in 15 minutes, or at its split. Peers of at least the median weight are exempt from the limit on their load, because in a
+young network one slot exceeds the mean. The test of space applies only if most holders pass it, or a nearly full network would stop balancing.
