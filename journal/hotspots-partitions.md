@@ -131,3 +131,10 @@ number of partitions went from 6.0 to 1.9 in 270 s before, and from 5.7 to 1.8 a
 About 55 ranges were moving at any time, at 9 MB/s of the 34 that the uplinks have. Each move is one transfer on one
 uplink, and the next waits for it. Waiting only for Sync, as spreading does, would run a range's 14 transfers
 together, for a gain of at most 3.7 here. It is not built.
+
+## Partitions outlived their append point
+
+An earlier run of 1,000 peers had an interval of 20 ordinary stations that stayed partitioned, and its scans were the slowest. A partition cooled only below an eighth of the
+threshold, whatever the order of its writes. The traffic meter cannot tell: with 32 partitions, each has less than one write in a period. So the leader uses the order of the partition's last
+32 writes. If the newer half lies on both sides of their median, and the interval is under the threshold, the partition cools and merges. An interval above the threshold stays partitioned, although a key
+could divide it. This was tested only in the simulator.

@@ -55,3 +55,6 @@ The same mistake made about 200 of the preload's 1,000 epochs move a slot from a
 
 Now a candidate is judged with the slot at the size that it will reach in 15 minutes, or at its split. Peers of at least the median weight are exempt from the limit on their load, because in a
 young network one slot exceeds the mean. The test of space applies only if most holders pass it, or a nearly full network would stop balancing.
+
+The next run of 70 peers also had new congestion control and a choice of relays by uplink, so its gain is not this change's alone. It was valid, with no failed write, a preload of 30 s, and
+scans of 0.78 s at the median and 5.7 s at p99. Slow peers measured 4.8 to 5.2 Mbit/s, and used half of it. The slowest 1% of the scans spent 4.6 of their 6.6 s opening connections.
