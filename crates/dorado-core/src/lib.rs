@@ -70,6 +70,7 @@ pub mod traffic;
 pub mod varint;
 pub mod wire;
 pub mod witness_set;
+pub mod zone;
 
 pub use descriptor::{Activity, Descriptor, Epoch, RangeId, Slot};
 pub use entry::{Entry, FragmentInfo, MAX_VALUE_BYTES, ValueHash, Version, WriteId};

@@ -298,6 +298,12 @@ pub trait Transport: Send + Sync + 'static {
         None
     }
 
+    /// Returns the address from which other peers see this one connect, if the transport knows it. Unlike the
+    /// advertised address, it is never that of a relay.
+    fn get_source_ip(&self) -> Option<std::net::IpAddr> {
+        None
+    }
+
     /// Returns true if this process has seen `peer` use a relay. [`CallError::Absent`] at its
     /// address then does not show that `peer` has stopped.
     fn has_relayed(&self, _peer: PeerId) -> bool {

@@ -265,6 +265,10 @@ impl Transport for SocketTransport {
         Box::pin(async move { call?.wait_for_result().await })
     }
 
+    fn get_source_ip(&self) -> Option<std::net::IpAddr> {
+        self.shared.nat.get_source_ip()
+    }
+
     fn get_advertised_address(&self) -> Option<SocketAddr> {
         self.shared.nat.get_own_address().address
     }

@@ -90,9 +90,10 @@ impl Holder {
         let free_bytes = if is_refusing || self.is_disk_slow() { 0 } else { space_bytes };
         let spare_budget = self.build_spare_budget(&totals, usage);
         let evictable_bytes = if self.can_take_slots() { totals.spare_fragment_bytes } else { 0 };
+        let zone = self.ring.get_table().get_own_record().zone.clone();
         PeerLoad {
             incarnation: self.ring.incarnation,
-            zone: self.config.zone.clone(),
+            zone,
             load_bytes: totals.load_bytes,
             written_bytes_per_second: self.regions.compute_write_rate(&KeyInterval::default()),
             weight,

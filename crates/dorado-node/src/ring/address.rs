@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dorado_core::Contact;
+use dorado_core::{Contact, zone::choose_default_zone};
 use dorado_net::{Destination, TrafficClass};
 
 use super::Ring;
@@ -31,6 +31,20 @@ impl Ring {
         }
         if table.get_own_record().contact != contact {
             table.update_own_record(|record| record.contact = contact);
+        }
+    }
+
+    /// Derives this peer's zone from its address, unless one is configured.
+    pub(super) fn refresh_default_zone(&self) {
+        let Some(own) = self.rpc.get_source_ip().filter(|_| self.config.zone.is_empty()) else {
+            return;
+        };
+        let table = &mut self.membership.lock().table;
+        let others = table.list_others().filter(|record| !record.is_dead);
+        let others: Vec<_> = others.map(|record| record.contact.address.ip()).collect();
+        let zone = choose_default_zone(own, &others, &table.get_own_record().zone);
+        if table.get_own_record().zone != zone {
+            table.update_own_record(|record| record.zone = zone);
         }
     }
 

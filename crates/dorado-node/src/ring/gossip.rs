@@ -67,6 +67,7 @@ pub(super) fn warn_if_incompatible<T>(destination: Destination, result: &Result<
 impl Gossiper {
     fn handle_tick(&mut self) {
         self.ring.refresh_own_address();
+        self.ring.refresh_default_zone();
         let runtime = self.ring.runtime.clone();
         let is_load_growing = self.ring.get_mean_load().is_growing_fast();
         let mut membership = self.ring.membership.lock();

@@ -93,6 +93,10 @@ impl Rpc {
         self.transport.get_advertised_address()
     }
 
+    pub fn get_source_ip(&self) -> Option<std::net::IpAddr> {
+        self.transport.get_source_ip()
+    }
+
     pub fn find_invitation(&self, peer: PeerId) -> Option<KeyId> {
         self.transport.find_invitation(peer)
     }

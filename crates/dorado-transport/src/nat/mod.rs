@@ -200,6 +200,14 @@ impl Nat {
         *self.own_address.borrow()
     }
 
+    pub fn get_source_ip(&self) -> Option<IpAddr> {
+        let observed_ip = *self.observed_ip.lock();
+        let direct_ip = self.get_own_address().get_direct().map(|address| address.ip());
+        direct_ip
+            .or(observed_ip)
+            .or(Some(self.listen_address.ip()).filter(|ip| !ip.is_unspecified()))
+    }
+
     pub fn set_configured_address(&self, address: SocketAddr) {
         let is_configured = |old| old == Reachability::Configured;
         self.update_own_address(is_configured, Reachability::Configured, Some(address));

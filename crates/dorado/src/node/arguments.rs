@@ -94,6 +94,7 @@ pub struct NodeArguments {
     #[arg(long, value_name = "N")]
     range_entries: Option<NonZeroU64>,
     /// Failure domain. Peers of one zone share as few fragments of a value as possible
+    /// [default: a prefix of this peer's address]
     #[arg(long, value_name = "NAME")]
     zone: Option<String>,
     /// Unit of failure detection. A range's only failed holder is replaced after 0 to 100 times it,

@@ -78,3 +78,31 @@ async fn no_zone_holds_more_than_2_fragments_after_splits_kills_and_joins() {
     assert_zone_limit(&sandbox, &client, &records, "after joins").await;
     assert_contents(&client, &records).await;
 }
+
+#[tokio::test]
+async fn peers_without_a_zone_are_spread_over_their_address_prefixes() {
+    let sandbox = Sandbox::new();
+    sandbox.run_dorado("network create").await.assert_success();
+    let (process, client) = sandbox.start_node(0, "").await;
+    let mut processes = vec![process];
+    for index in 1..3 * ZONE_COUNT {
+        let (port, api) =
+            (sandbox.get_listen_address(index).port(), sandbox.get_api_address(index));
+        processes.push(sandbox.spawn_dorado(&format!(
+            "node --data-dir peer-{index} --listen 127.{}.0.1:{port} --api {api} --join {}",
+            index % ZONE_COUNT,
+            sandbox.get_listen_address(0)
+        )));
+    }
+    wait_for_peer_count(&client, processes.len()).await;
+    sandbox.run_dorado("network init --data-dir peer-0").await.assert_success();
+    wait_until("each prefix has 2 slots", async || {
+        let mut slot_counts = BTreeMap::new();
+        for holder in client.locate("a").await?.holders {
+            *slot_counts.entry(holder.address.ip()).or_insert(0) += 1;
+        }
+        ensure!(slot_counts.values().all(|count| *count == 2), "{slot_counts:?}");
+        Ok(())
+    })
+    .await;
+}

@@ -105,6 +105,10 @@ impl Transport for TransportSwitch {
         self.get_transport()?.get_advertised_address()
     }
 
+    fn get_source_ip(&self) -> Option<std::net::IpAddr> {
+        self.get_transport()?.get_source_ip()
+    }
+
     fn has_relayed(&self, peer: PeerId) -> bool {
         self.get_transport().is_some_and(|transport| transport.has_relayed(peer))
     }
