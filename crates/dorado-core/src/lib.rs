@@ -3,6 +3,7 @@
 pub mod admission;
 pub mod archive;
 pub mod batch_hash;
+pub mod block_schedule;
 pub mod census;
 pub mod coverage;
 pub mod descriptor;
@@ -10,6 +11,7 @@ pub mod descriptor_versions;
 pub mod digest_changes;
 pub mod displaced_readings;
 pub mod distribution;
+pub mod downlink_meter;
 pub mod entry;
 pub mod erasure;
 pub mod gossip;

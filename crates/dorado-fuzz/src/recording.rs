@@ -21,7 +21,7 @@ use dorado_core::{
 };
 use dorado_net::Subject;
 use dorado_node::messages::{
-    CheckOffer, CheckPeers, ConfirmCaching, DiscardArchivedRows, DiscardFragments,
+    CheckOffer, CheckPeers, ConfirmCaching, DiscardArchivedRows, DiscardFragments, FetchBlock,
     FetchCachedFragments, FetchInterval, FetchSegments, FindArchives, FindUnlistedReplicas,
     InspectEntries, ListAbsentAddresses, ListAbsentWitnesses, ListFormerHolders, ListFragments,
     ListHeldIntervals, ListPageEnds, OfferGeneration, PeerRequest, PrepareKeys, ProbeTraffic,
@@ -118,7 +118,7 @@ pub async fn read_rows(node: &Node) {
 }
 
 /// Returns the requests that peers send only under more load or data than the recording has.
-fn build_heavy_load_requests() -> [PeerRequest; 22] {
+fn build_heavy_load_requests() -> [PeerRequest; 23] {
     let holder = Contact { id: PeerId::default(), address: ([127, 0, 0, 1], 1).into() };
     let writes = Rows(vec![("key".into(), WriteId(1))]);
     let query = PageQuery {
@@ -133,6 +133,13 @@ fn build_heavy_load_requests() -> [PeerRequest; 22] {
     let first = Arc::new(dorado_core::Descriptor::new_first([(holder, Default::default()); _]));
     [
         ProbeTraffic { reservation: Some((Rectangle::default(), 1)) }.into(),
+        FetchBlock {
+            rectangle: Default::default(),
+            fragment_index: 0,
+            checksum: [0; 4],
+            byte_limit: 4096,
+        }
+        .into(),
         FetchInterval { interval: KeyInterval::default(), byte_limit: 4096 }.into(),
         FetchSegments(vec![Digest(1)], Priority::HIGHEST).into(),
         ConfirmCaching { reader: PeerId::default(), keys: Rectangle::default() }.into(),

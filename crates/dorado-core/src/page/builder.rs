@@ -16,6 +16,8 @@ use crate::{
 pub(super) const MAX_SEGMENT_ENTRIES: u16 = 512;
 /// A list this short costs less than the round trip that a mismatched digest would.
 const ALWAYS_LISTED_ENTRIES: u32 = 2;
+/// The same for a page with a fragment limit. Its reader asks all holders, and waits for no particular one.
+const ALWAYS_LISTED_LIMITED_ENTRIES: u32 = 32;
 
 /// Builds a [`Page`] from a holder's rows, which are pushed in visiting order.
 pub struct PageBuilder<'a> {
@@ -27,6 +29,9 @@ pub struct PageBuilder<'a> {
     /// The entries and the fragments of all segments.
     packed_entries: Vec<u8>,
     fragments: Vec<u8>,
+    /// The fragment bytes above which the page has none.
+    fragment_limit: Option<usize>,
+    omits_fragments: bool,
     /// Where each segment starts in those two, including the one in progress.
     segment_starts: Vec<(usize, usize)>,
     lacking_indexes: Vec<u16>,
@@ -50,6 +55,8 @@ impl<'a> PageBuilder<'a> {
             previous_key: Vec::new(),
             packed_entries: Vec::new(),
             fragments: Vec::new(),
+            fragment_limit: None,
+            omits_fragments: false,
             segment_starts: vec![(0, 0)],
             lacking_indexes: Vec::new(),
             segment_entry_count: 0,
@@ -60,6 +67,11 @@ impl<'a> PageBuilder<'a> {
             value_count: 0,
             byte_count: 0,
         }
+    }
+
+    /// Leaves out all fragments if they have more than `byte_limit` bytes.
+    pub fn limit_fragments(&mut self, byte_limit: usize) {
+        self.fragment_limit = Some(byte_limit);
     }
 
     /// Notes that a write may be in flight at the next row. Other holders may then differ in this
@@ -90,9 +102,14 @@ impl<'a> PageBuilder<'a> {
         self.byte_count += key.len();
         if self.query.reads_values && entry.value_length > 0 {
             self.byte_count += entry.value_length as usize;
-            self.reserve_fragment(entry.get_fragment_length());
-            if !read_fragment(&mut self.fragments) {
-                self.lacking_indexes.push(self.segment_entry_count);
+            if !self.omits_fragments {
+                self.reserve_fragment(entry.get_fragment_length());
+                if !read_fragment(&mut self.fragments) {
+                    self.lacking_indexes.push(self.segment_entry_count);
+                }
+                // The fragments of a known segment are dropped at its end, so they do not count.
+                self.omits_fragments = self.content.known_segments.is_empty()
+                    && self.fragment_limit.is_some_and(|limit| self.fragments.len() > limit);
             }
         }
         self.segment_entry_count += 1;
@@ -128,7 +145,7 @@ impl<'a> PageBuilder<'a> {
                 if self.segment_entry_count == 0 { &[] } else { &*self.previous_key };
             pack_key(previous_key, span.first_key, &mut self.packed_entries);
             self.packed_entries.extend_from_slice(span.entries);
-            if self.query.reads_values {
+            if self.query.reads_values && !self.omits_fragments {
                 self.reserve_fragment(span.fragments.len());
                 self.fragments.extend_from_slice(span.fragments);
             }
@@ -202,7 +219,12 @@ impl<'a> PageBuilder<'a> {
     }
 
     /// Returns the page. Unless it is full, every row of the interval must have been pushed.
-    pub fn finish(mut self) -> Page {
+    pub fn finish(self) -> Page {
+        self.finish_limited().0
+    }
+
+    /// Does the same, and also returns true if the fragments were left out for their limit.
+    pub fn finish_limited(mut self) -> (Page, bool) {
         let mut coverage = self.query.interval.clone();
         if self.is_full() {
             coverage =
@@ -220,9 +242,12 @@ impl<'a> PageBuilder<'a> {
             self.segments.iter_mut().zip(&self.segment_starts).rev()
         {
             segment.entries = entries.split_off(*entry_start);
-            segment.fragments = fragments.split_off(*fragment_start);
+            match self.omits_fragments {
+                true => segment.lacking_indexes.clear(),
+                false => segment.fragments = fragments.split_off(*fragment_start),
+            }
         }
-        Page { coverage, segments: self.segments }
+        (Page { coverage, segments: self.segments }, self.omits_fragments)
     }
 
     fn finish_segment(&mut self, is_cached: bool) {
@@ -231,6 +256,10 @@ impl<'a> PageBuilder<'a> {
         let is_sent = !is_cached && !self.content.known_segments.contains(&digest);
         if !is_sent {
             self.fragments.truncate(fragment_start);
+        }
+        if let Some(limit) = self.fragment_limit {
+            self.omits_fragments |= self.fragments.len() > limit;
+            self.is_segment_unsettled |= self.entry_count <= ALWAYS_LISTED_LIMITED_ENTRIES;
         }
         if !is_sent
             || !(self.content.listed_parts.contains(digest.get_listing_part())

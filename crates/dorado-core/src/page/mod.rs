@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Direction, Entry, HashInterval, Key, KeyInterval, Rectangle, SlotSet,
+    Direction, Entry, HashInterval, Key, KeyInterval, Rectangle, SlotSet, WriteId,
     erasure::MAX_COLUMN_VALUE_BYTES, packed_rows::pack_row, packing::MAX_ROW_COUNT,
     quorum::READ_QUORUM,
 };
@@ -63,6 +63,12 @@ impl Digest {
         }
         Digest::from_packed(&packed)
     }
+}
+
+/// Returns a checksum of a sequence of writes. A collision costs only time, as values have hashes.
+pub fn compute_write_checksum(write_ids: impl IntoIterator<Item = WriteId>) -> [u8; 4] {
+    let bytes = Vec::from_iter(write_ids.into_iter().flat_map(|id| id.0.to_le_bytes()));
+    (xxhash_rust::xxh3::xxh3_64(&bytes) as u32).to_le_bytes()
 }
 
 /// Selects a page. Holders with equal entries answer equal queries with equal digests.

@@ -9,6 +9,7 @@
 //! - A reader that holds the range itself compares instead: no entries are listed unless they differ
 //!   from its own, and a holder with an equal page of entries only says so.
 //! - A busy holder names a cache instead of sending what that cache has.
+//! - A reader that fetches the fragments separately asks all holders, since their answers are short.
 
 mod listing;
 mod rule;
@@ -24,7 +25,7 @@ use crate::{
     Contact, Entry, Key, SlotSet,
     hedge::{Hedge, HedgePolicy},
     page::{Digest, LISTING_PART_COUNT, Page, PageContent, PageQuery},
-    quorum::{READ_QUORUM, SYNC_QUORUM},
+    quorum::{READ_QUORUM, SLOT_COUNT, SYNC_QUORUM},
     referral::Referral,
     region::Role,
     resolve::{Answers, KnownSegment},
@@ -115,6 +116,8 @@ pub struct ReadQuorum {
     required: SlotSet,
     accepts_referrals: bool,
     referrals: Vec<(usize, Referral)>,
+    /// Up to this many referrals are ignored, because other holders can send the fragments.
+    max_ignored_referral_count: usize,
     /// The only answer with a referral, while 10 others may come. Those cost no call to a cache.
     deferred_answer: Option<(usize, PageAnswer)>,
 }
@@ -151,6 +154,7 @@ impl ReadQuorum {
             required: SlotSet::EMPTY,
             accepts_referrals: options.accepts_referrals,
             referrals: Vec::new(),
+            max_ignored_referral_count: 0,
             deferred_answer: None,
         };
         if let Some(page) = &quorum.own_page {
@@ -166,6 +170,15 @@ impl ReadQuorum {
         self.required = slots;
     }
 
+    /// Asks the remaining holders too, for digests. It suits a read whose answers have few fragments.
+    pub fn request_all_slots(&mut self) {
+        self.max_ignored_referral_count = SLOT_COUNT - READ_QUORUM;
+        self.request_spares();
+        while let Some(slot_index) = self.unasked_slots.pop_front() {
+            self.request_page(slot_index, SlotSet::EMPTY);
+        }
+    }
+
     /// Records an answer from the holder of `slot_index`.
     pub fn handle_answer(&mut self, slot_index: usize, answer: PageAnswer, now: Duration) {
         let answered = self.answers.get_answered_slots();
@@ -174,7 +187,7 @@ impl ReadQuorum {
         }
         self.outstanding.remove(slot_index);
         self.failed.remove(slot_index);
-        if answer.referral.is_some() {
+        if answer.referral.is_some() && self.max_ignored_referral_count == 0 {
             let others = (self.outstanding | answered) - self.failed;
             let is_first = self.referrals.is_empty() && self.deferred_answer.is_none();
             if is_first && others.len() >= READ_QUORUM {
@@ -273,7 +286,10 @@ impl ReadQuorum {
     }
 
     /// Returns the pages, and the referrals with the slots that sent them.
-    pub fn into_answers(self) -> (Answers, Vec<(usize, Referral)>) {
+    pub fn into_answers(mut self) -> (Answers, Vec<(usize, Referral)>) {
+        if self.referrals.len() <= self.max_ignored_referral_count {
+            self.referrals.clear();
+        }
         (self.answers, self.referrals)
     }
 
@@ -292,7 +308,7 @@ impl ReadQuorum {
 
     /// Returns true if a holder has named a cache that has not been asked yet.
     fn is_referred(&self) -> bool {
-        self.accepts_referrals && !self.referrals.is_empty()
+        self.accepts_referrals && self.referrals.len() > self.max_ignored_referral_count
     }
 
     /// Asks a read quorum and `spare_count` more, each for a part of the entries. Each part is asked
@@ -340,7 +356,8 @@ impl ReadQuorum {
         self.actions.push_back(ReadAction::RequestPage {
             slot_index,
             content: PageContent { listed_parts, known_segments },
-            accepts_referral: self.accepts_referrals,
+            accepts_referral: self.accepts_referrals
+                && self.referrals.iter().all(|(index, _)| *index != slot_index),
         });
         self.outstanding.insert(slot_index);
         self.listing.assign_parts(slot_index, listed_parts);

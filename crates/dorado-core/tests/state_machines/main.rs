@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod block_schedule;
 mod displaced_readings;
 mod fixture;
 mod hedge;

@@ -133,6 +133,7 @@ impl Coordinator {
             minimum_role: Role::Synced,
             reader: None,
             known_page: page.map(Page::compute_digest),
+            fragment_limit: None,
             priority: operation.priority,
         };
         let mut slots =

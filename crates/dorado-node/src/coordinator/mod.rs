@@ -31,7 +31,10 @@ use self::{
     write::{FirstRounds, QuotaLeases, WriteQueue},
 };
 use crate::{
-    Location, NodeConfig, RequestError, holder::Holder, quorum::locate_key, recent_map::RecentMap,
+    Location, NodeConfig, RequestError,
+    holder::Holder,
+    quorum::{SourceSpeeds, locate_key},
+    recent_map::RecentMap,
     ring::Ring,
 };
 
@@ -62,6 +65,7 @@ pub struct Coordinator {
     unmeasured_pages: tokio::sync::Semaphore,
     survey_permits: tokio::sync::Semaphore,
     cache: Mutex<ReadCache>,
+    source_speeds: SourceSpeeds,
     forwarding_calls: Mutex<ForwardingCalls>,
 }
 
@@ -84,6 +88,7 @@ impl Coordinator {
             read_statistics: ReadStatistics::default(),
             unmeasured_pages: tokio::sync::Semaphore::new(MAX_UNMEASURED_PAGE_COUNT),
             survey_permits: tokio::sync::Semaphore::new(MAX_SURVEY_COUNT),
+            source_speeds: SourceSpeeds::default(),
             forwarding_calls: Mutex::default(),
         }
     }

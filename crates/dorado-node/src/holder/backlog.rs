@@ -71,7 +71,8 @@ impl Holder {
             // These complete a page that was admitted, and a refusal would make its keys missing.
             Request::Peer(
                 PeerRequest::FetchFragments(FetchFragments(_, true))
-                | PeerRequest::FetchInterval(_),
+                | PeerRequest::FetchInterval(_)
+                | PeerRequest::FetchBlock(_),
             ) => Some(read),
             _ => Some(AdmittedRequest::default()),
         };

@@ -7,15 +7,20 @@ use dorado_core::{
     Direction, Key, SlotSet,
     erasure::compute_share,
     packing::{MAX_ROW_COUNT, Rows},
+    page::compute_write_checksum,
     quorum::SLOT_COUNT,
     row::find_fragment,
 };
 use dorado_net::MAX_MESSAGE_BYTES;
 
-use super::{Holder, fragment_verifier::FragmentVerifier, regions::read_intact_fragment};
+use super::{
+    Holder,
+    fragment_verifier::FragmentVerifier,
+    regions::{exclude_archived_rows, read_intact_fragment},
+};
 use crate::rpc::messages::{
-    FetchFragments, FetchInterval, FetchShares, FetchedFragment, IntervalFragments, ListFragments,
-    Refusal,
+    BlockFragments, FetchBlock, FetchFragments, FetchInterval, FetchShares, FetchedFragment,
+    IntervalFragments, ListFragments, Refusal,
 };
 
 /// The most rows that a source visits for one request.
@@ -74,6 +79,42 @@ impl Holder {
             if is_complete { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         Ok(is_complete.then_some(Rows(fragments)))
+    }
+
+    /// Returns the fragments of a block, without their names if they are the expected ones.
+    pub fn handle_fetch_block(&self, request: FetchBlock) -> Result<BlockFragments, Refusal> {
+        let FetchBlock { rectangle, fragment_index, checksum, byte_limit } = request;
+        let (mut data, mut write_ids, mut row_count) = (Vec::new(), Vec::new(), 0);
+        if !rectangle.interval.is_empty() {
+            self.regions.store.scan_rows(
+                &exclude_archived_rows(&rectangle.interval),
+                Direction::Forward,
+                |row| {
+                    if let Some(entry) =
+                        row.entry.filter(|_| rectangle.hashes.contains_key(row.key))
+                        && let Some(position) =
+                            find_fragment(row.fragments, entry.version.write_id, fragment_index)
+                        && entry.value_length > 0
+                        && row.read_fragment(position, &mut data)
+                    {
+                        write_ids.push(entry.version.write_id);
+                    }
+                    row_count += 1;
+                    let is_within_limits = row_count < MAX_VISITED_ROWS
+                        && data.len() <= byte_limit.min(MAX_MESSAGE_BYTES / 2);
+                    if is_within_limits {
+                        ControlFlow::Continue(())
+                    } else {
+                        ControlFlow::Break(())
+                    }
+                },
+            )?;
+        }
+        if compute_write_checksum(write_ids) == checksum {
+            return Ok(BlockFragments::Concatenated(data.into()));
+        }
+        let request = FetchInterval { interval: rectangle.interval, byte_limit };
+        self.handle_fetch_interval(request).map(BlockFragments::Listed)
     }
 
     pub fn handle_fetch_shares(&self, request: FetchShares) -> Result<Vec<Bytes>, Refusal> {

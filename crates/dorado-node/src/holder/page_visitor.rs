@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use dorado_core::{
-    Descriptor, Entry, HashInterval, WriteId, packed_block::PackedBlock, page::PageBuilder,
-    row::find_fragment,
+    Descriptor, Entry, HashInterval, KeyInterval, WriteId, packed_block::PackedBlock,
+    page::PageBuilder, row::find_fragment,
 };
 use dorado_storage::{RowView, ScanVisitor, Sequence};
 
@@ -25,6 +25,8 @@ pub struct PageVisitor<'a, 'b> {
     pub cached_writes: &'a [WriteId],
     /// The last write that the page reflects.
     pub sequence: Sequence,
+    /// Includes the visited keys whose fragments are absent.
+    pub lacking_keys: Option<KeyInterval>,
 }
 
 impl ScanVisitor for PageVisitor<'_, '_> {
@@ -59,14 +61,18 @@ impl ScanVisitor for PageVisitor<'_, '_> {
             if is_cached {
                 self.builder.mark_cached();
             }
+            let position = find_fragment(row.fragments, entry.version.write_id, self.slot_index);
+            if position.is_none() && entry.value_length > 0 {
+                let key = KeyInterval::from_key(&row.key.into());
+                self.lacking_keys = Some(key.extend(self.lacking_keys.as_ref().unwrap_or(&key)));
+            }
             self.builder.push_entry(row.key, entry, |output| {
                 !is_cached
                     && !self.cached_writes.contains(&entry.version.write_id)
-                    && find_fragment(row.fragments, entry.version.write_id, self.slot_index)
-                        .is_some_and(|position| {
-                            !self.referral.as_mut().is_some_and(|plan| plan.forward_fragment(entry))
-                                && row.read_fragment(position, output)
-                        })
+                    && position.is_some_and(|position| {
+                        !self.referral.as_mut().is_some_and(|plan| plan.forward_fragment(entry))
+                            && row.read_fragment(position, output)
+                    })
             });
         }
         if self.builder.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }

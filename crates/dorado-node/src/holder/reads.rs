@@ -12,13 +12,20 @@ use super::{
 };
 use crate::rpc::{
     Outcome, Reply,
-    messages::{InspectRows, InspectedRow, PageReply, ReadPage, Refusal},
+    messages::{InspectRows, InspectedRow, PageReply, ReadPage, Refusal, SourceReport},
 };
 
 impl Holder {
     pub fn handle_read(&self, range: &RangeId, request: ReadPage) -> Outcome<PageReply> {
         let ReadPage {
-            query, content, mut cached_writes, minimum_role, reader, known_page, ..
+            query,
+            content,
+            mut cached_writes,
+            minimum_role,
+            reader,
+            known_page,
+            fragment_limit,
+            ..
         } = request;
         cached_writes.truncate(MAX_LISTED_WRITES);
         let (requests_caching, mut referral) = self.plan_referral(&query, reader);
@@ -39,10 +46,15 @@ impl Holder {
             referral: referral.as_mut(),
             cached_writes: &cached_writes,
             sequence: held.sequence,
+            lacking_keys: None,
         };
+        // A referral has already left out what the reader can get elsewhere.
+        if let Some(byte_limit) = fragment_limit.filter(|_| visitor.referral.is_none()) {
+            visitor.builder.limit_fragments(byte_limit);
+        }
         let interval = super::regions::exclude_archived_rows(&query.interval);
         self.regions.store.scan_blocks(&interval, query.direction, &mut visitor)?;
-        let PageVisitor { builder, sequence, .. } = visitor;
+        let PageVisitor { builder, sequence, lacking_keys, .. } = visitor;
         let role = held.role;
         let complete_epoch =
             if minimum_role == Role::StandIn { held.region.complete_epoch } else { 0 };
@@ -61,11 +73,21 @@ impl Holder {
                 page_bytes,
             });
         }
-        let page = Some(builder.finish())
-            .filter(|page| known_page.is_none_or(|known| known != page.compute_digest()));
+        let (page, omits_fragments) = builder.finish_limited();
+        let free_uplink = fragment_limit.and_then(|_| self.measure_free_uplink());
+        let report = fragment_limit.map(|_| SourceReport {
+            omits_fragments,
+            free_bytes_per_second: free_uplink.map(|(rate, _)| rate),
+            is_uplink_busy: free_uplink.is_some_and(|(_, is_busy)| is_busy),
+            lacking_keys,
+            unspared_keys: (self.regions)
+                .find_changed_interval(&rectangle.with_interval(page.coverage.clone())),
+        });
+        let page =
+            Some(page).filter(|page| known_page.is_none_or(|known| known != page.compute_digest()));
         let referral = referral.map(|plan| self.finish_referral(plan));
         Ok(Reply {
-            value: PageReply { role, complete_epoch, page, requests_caching, referral },
+            value: PageReply { role, complete_epoch, page, requests_caching, referral, report },
             sequence,
         })
     }
@@ -86,6 +108,7 @@ impl Holder {
             referral: None,
             cached_writes: &[],
             sequence: held.sequence,
+            lacking_keys: None,
         };
         let interval = super::regions::exclude_archived_rows(&query.interval);
         self.regions.store.scan_blocks(&interval, query.direction, &mut visitor)?;

@@ -25,6 +25,13 @@ use dorado_storage::{RowView, Sequence};
 use super::Holder;
 use crate::rpc::messages::ConfirmCaching;
 
+/// The fraction of a full uplink that a further response gets.
+const MIN_FREE_FRACTION: f64 = 0.1;
+/// The fraction of the uplink from which queues, and not rates, set the time of a scan.
+const BUSY_UTILIZATION: f64 = 0.7;
+/// The backlog that shows the same at once. The utilization is a mean over seconds.
+const BUSY_BACKLOG_SECONDS: f64 = 0.5;
+
 /// A peer that was asked to cache a page.
 #[derive(Clone)]
 pub struct RecentReader {
@@ -82,6 +89,27 @@ pub struct Referrals {
 }
 
 impl Holder {
+    /// Returns the capacity of the uplink, and the fraction of it that foreground traffic uses.
+    fn measure_uplink(&self) -> Option<(f64, f64)> {
+        let traffic = self.ring.rpc.get_traffic_counters();
+        let limit = self.ring.get_uplink_rate();
+        let counters = UplinkCounters {
+            foreground_bytes: traffic.sent_bytes[TrafficClass::Foreground.get_counter_index()],
+            repair_bytes: traffic.sent_bytes[TrafficClass::Repair(Risk::Low).get_counter_index()],
+            total_bytes: traffic.sent_bytes.iter().sum(),
+            queued_bytes: traffic.queued_bytes,
+        };
+        self.referrals.lock().uplink.measure_utilization(self.runtime.now(), counters, limit)
+    }
+
+    /// Returns the bytes per second that a further response would get, and true if the uplink is busy.
+    pub(super) fn measure_free_uplink(&self) -> Option<(u64, bool)> {
+        let (capacity, utilization) = self.measure_uplink()?;
+        let free_rate = capacity * (1.0 - utilization).max(MIN_FREE_FRACTION);
+        let has_backlog = self.count_backlog_bytes() as f64 >= capacity * BUSY_BACKLOG_SECONDS;
+        Some((free_rate as u64, has_backlog || utilization >= BUSY_UTILIZATION))
+    }
+
     /// Returns whether `reader` should cache the page of `query`, and the peers to refer it to.
     pub(super) fn plan_referral(
         &self,
@@ -89,21 +117,9 @@ impl Holder {
         reader: Option<Contact>,
     ) -> (bool, Option<ReferralPlan>) {
         let Some(reader) = reader.filter(|_| query.reads_values) else { return (false, None) };
-        let traffic = self.ring.rpc.get_traffic_counters();
-        let limit = self.config.upload_bytes_per_second;
-        let counters = UplinkCounters {
-            foreground_bytes: traffic.sent_bytes[TrafficClass::Foreground.get_counter_index()],
-            repair_bytes: traffic.sent_bytes[TrafficClass::Repair(Risk::Low).get_counter_index()],
-            total_bytes: traffic.sent_bytes.iter().sum(),
-            queued_bytes: traffic.queued_bytes,
-        };
+        let Some((upload_rate, utilization)) = self.measure_uplink() else { return (false, None) };
         let mut state = self.referrals.lock();
         let now = self.runtime.now();
-        let Some((upload_rate, utilization)) =
-            state.uplink.measure_utilization(now, counters, limit)
-        else {
-            return (false, None);
-        };
         if !state.uplink.requires_referrals(upload_rate) {
             return (utilization >= CACHING_UTILIZATION, None);
         }

@@ -306,6 +306,7 @@ impl Maintenance {
             rank_slots(&self.ring, &task.route.descriptor, SlotSet::EMPTY, |_| ());
         ranked_slots.retain(|index| !omitted_slots.contains(*index));
         let options = PageOptions {
+            fragment_limit: None,
             required_slots,
             spare_count: SLOT_COUNT,
             ranked_slots,

@@ -146,6 +146,7 @@ async fn dispatch_peer_request(peer: &Peer, request: PeerRequest) -> Outcome<Byt
         R::ListPageEnds(body) => serve_now(body, |body| holder.handle_list_page_ends(body)),
         R::FetchFragments(body) => serve_now(body, |body| holder.handle_fetch(body)),
         R::FetchInterval(body) => serve_now(body, |body| holder.handle_fetch_interval(body)),
+        R::FetchBlock(body) => serve_now(body, |body| holder.handle_fetch_block(body)),
         R::FetchShares(body) => serve_now(body, |body| holder.handle_fetch_shares(body)),
         R::ListFragments(body) => serve_now(body, |body| holder.handle_list_fragments(body)),
 

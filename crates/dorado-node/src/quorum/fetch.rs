@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use dorado_core::{
-    Entry, Key, WriteId,
+    Contact, Entry, Key, WriteId,
     erasure::{Decoder, FragmentSlices},
     hedge::{Hedge, HedgePolicy},
     packing::Rows,
@@ -57,6 +57,11 @@ impl FragmentSet {
 
     pub fn count_fragments(&self) -> usize {
         self.fragments.iter().flatten().count()
+    }
+
+    /// Returns how many more fragments the value needs.
+    pub fn count_lacking(&self) -> usize {
+        DATA_FRAGMENT_COUNT.saturating_sub(self.count_fragments())
     }
 
     pub fn get_slices(&self) -> FragmentSlices<'_> {
@@ -149,9 +154,19 @@ async fn fetch_from_source(
     {
         return fetched;
     }
+    fetch_by_name(ring, source.holder, writes, operation).await
+}
+
+/// Returns the fragments of `writes` that `peer` has stored.
+pub(super) async fn fetch_by_name(
+    ring: &Arc<Ring>,
+    peer: Contact,
+    writes: Vec<(Key, WriteId)>,
+    operation: &Operation,
+) -> Vec<FetchedFragment> {
     let request = Encoded::for_peer(FetchFragments(Rows(writes), !operation.class.is_background()));
     let progress = Some(operation.progress.clone());
-    ring.call_peer(source.holder, &request, operation.class, progress).await.unwrap_or_default()
+    ring.call_peer(peer, &request, operation.class, progress).await.unwrap_or_default()
 }
 
 /// Returns the verified value of each of `entries`, starting from the fragments in `sets`.
@@ -162,10 +177,19 @@ pub async fn recover_values(
     sources: &[Source],
     operation: &Operation,
 ) -> Vec<Option<Vec<u8>>> {
+    fetch_fragments(ring, sets, sources, FragmentSet::count_lacking, operation).await;
+    decode_values(ring, entries, sets, sources, operation).await
+}
+
+/// Does the same, but asks `sources` only for a value whose 10 fragments fail its hash.
+pub async fn decode_values(
+    ring: &Arc<Ring>,
+    entries: &[Entry],
+    sets: &mut [FragmentSet],
+    sources: &[Source],
+    operation: &Operation,
+) -> Vec<Option<Vec<u8>>> {
     let mut decoder = Decoder::default();
-    let count_lacking =
-        |set: &FragmentSet| DATA_FRAGMENT_COUNT.saturating_sub(set.count_fragments());
-    fetch_fragments(ring, sets, sources, count_lacking, operation).await;
     let mut values = Vec::with_capacity(sets.len());
     for (entry, set) in entries.iter().zip(sets) {
         let mut value = Vec::new();
@@ -183,7 +207,7 @@ pub async fn recover_values(
 }
 
 /// Adds `fetched` to `sets`. Its rows are those with `set_indexes`.
-fn insert_fragments(
+pub(super) fn insert_fragments(
     sets: &mut [FragmentSet],
     set_indexes: &[usize],
     fetched: Vec<FetchedFragment>,

@@ -19,7 +19,7 @@ use futures::{
 };
 
 use super::{
-    Superseded,
+    HolderReports, Superseded,
     predecessors::read_predecessor_page,
     referral::fetch_segments,
     round::{Round, RoundEvent},
@@ -48,6 +48,8 @@ pub struct QuorumAnswers {
     pub asked: SlotSet,
     /// The peers that holders named instead of sending their fragments, each with the holder's slot.
     pub referrals: Vec<(usize, Referral)>,
+    /// Empty unless the read has a `fragment_limit`.
+    pub holders: HolderReports,
 }
 
 /// The answers of a round that a newer descriptor or an overload has ended. They are no quorum, but their
@@ -73,6 +75,9 @@ pub struct PageOptions {
     pub own_page: Option<Page>,
     /// `None` if no cache may be used, neither this peer's nor one that a busy holder names.
     pub cached: Option<CachedContent>,
+    /// With a limit on the fragment bytes of an answer, all holders are asked. `usize::MAX` only asks
+    /// for their reports.
+    pub fragment_limit: Option<usize>,
 }
 
 /// Returns enough answers to `query` for `purpose`, all at the epoch of `route`.
@@ -86,7 +91,7 @@ pub async fn collect_answers(
 ) -> Result<QuorumAnswers, PartialAnswers> {
     let get_peer = |index: usize| route.descriptor.slots[index].contact.id;
     let accepts_referrals = options.cached.is_some();
-    let required_slots = options.required_slots;
+    let PageOptions { required_slots, fragment_limit, .. } = options;
     let cached = options.cached.unwrap_or_default();
     let options = ReadOptions {
         has_single_lister: purpose != PagePurpose::Read
@@ -103,6 +108,10 @@ pub async fn collect_answers(
     let start = ring.runtime.now();
     let mut read = ReadQuorum::new(query.clone(), purpose, options, start);
     read.require_slots(required_slots);
+    if fragment_limit.is_some_and(|limit| limit < usize::MAX) {
+        read.request_all_slots();
+    }
+    let mut holders = HolderReports::default();
     let required_count = ReadRule::DEFAULT.get_required_count(purpose);
     let mut round = Round::new(ring, operation, route, "answered", required_count);
     let minimum_role = if purpose == PagePurpose::Sync { Role::StandIn } else { Role::Synced };
@@ -129,6 +138,7 @@ pub async fn collect_answers(
                         reader,
                         known_page,
                         priority,
+                        fragment_limit,
                     },
                 );
             }
@@ -151,7 +161,11 @@ pub async fn collect_answers(
                 };
                 match event {
                     Some(Ok(RoundEvent::Answer(index, reply))) => {
-                        let PageReply { role, page, referral, .. } = reply;
+                        let PageReply { role, page, referral, report, .. } = reply;
+                        if let Some(report) = report {
+                            let latency = ring.runtime.now() - start;
+                            holders.reports[index].get_or_insert((latency, report));
+                        }
                         requests_caching |= reply.requests_caching;
                         let lowest = complete_epochs[index].get_or_insert(reply.complete_epoch);
                         *lowest = reply.complete_epoch.min(*lowest);
@@ -196,5 +210,6 @@ pub async fn collect_answers(
         requests_caching,
         asked,
         referrals,
+        holders,
     })
 }

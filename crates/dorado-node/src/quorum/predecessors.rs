@@ -52,6 +52,7 @@ pub fn encode_predecessor_read(descriptor: &Descriptor, query: &PageQuery) -> En
         reader: None,
         known_page: None,
         priority: Priority::HIGHEST,
+        fragment_limit: None,
     };
     Encoded::for_range(descriptor, request)
 }

@@ -46,6 +46,7 @@ impl Recovery {
         while !unread_hashes.is_empty() {
             let reads = std::mem::take(&mut unread_hashes).into_iter().map(|hashes| async move {
                 let request = PageRequest {
+                    block_request_lock: None,
                     scan: request,
                     hashes,
                     progress: Progress::default(),

@@ -193,6 +193,7 @@ define_requests!(PeerRequest {
     OfferGeneration -> bool,
     CheckOffer -> bool,
     CollectRoster -> Roster,
+    FetchBlock -> BlockFragments,
 });
 
 define_requests!(RangeRequest {
@@ -524,6 +525,25 @@ pub struct FetchInterval {
     pub byte_limit: usize,
 }
 
+/// Asks for the fragments of consecutive values. The request is much shorter than their names.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FetchBlock {
+    pub rectangle: Rectangle,
+    pub fragment_index: u8,
+    /// The [checksum](dorado_core::page::compute_write_checksum) of the values, in key order.
+    pub checksum: [u8; 4],
+    /// The limit of [`FetchInterval`].
+    pub byte_limit: usize,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum BlockFragments {
+    /// The peer has exactly these values. It sends their fragments in key order.
+    Concatenated(#[serde(deserialize_with = "dorado_core::packing::deserialize_shared")] Bytes),
+    /// It has others, and answers as to [`FetchInterval`].
+    Listed(Option<IntervalFragments>),
+}
+
 /// The write id, index and data of each fragment.
 pub type IntervalFragments = Rows<(WriteId, u8, Bytes)>;
 
@@ -647,6 +667,8 @@ pub struct ReadPage {
     /// The digest of a page of entries that the sender has.
     pub known_page: Option<Digest>,
     pub priority: Priority,
+    /// The fragment bytes above which the answer has none, because the sender then fetches blocks.
+    pub fragment_limit: Option<usize>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -659,6 +681,23 @@ pub struct PageReply {
     /// True if the holder is busy, and may refer later readers to the sender.
     pub requests_caching: bool,
     pub referral: Option<Referral>,
+    /// `None` unless the request has a `fragment_limit`.
+    pub report: Option<SourceReport>,
+}
+
+/// What a reader needs in order to choose the sources of a page's fragments. It is only a hint.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SourceReport {
+    /// True if the fragments exceed the request's limit.
+    pub omits_fragments: bool,
+    /// The part of the holder's uplink that clients' requests leave, if it is known.
+    pub free_bytes_per_second: Option<u64>,
+    /// True if they use most of it.
+    pub is_uplink_busy: bool,
+    /// Includes the keys of the page whose fragments the holder lacks.
+    pub lacking_keys: Option<KeyInterval>,
+    /// Includes the keys of the query that the holder has not sent to its spares yet.
+    pub unspared_keys: Option<KeyInterval>,
 }
 
 /// Asks at which keys the successive pages of a query would end. The answer is only a hint.

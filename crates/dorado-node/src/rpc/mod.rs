@@ -21,7 +21,9 @@ use std::{
 
 use bytes::Bytes;
 use dorado_core::{Contact, PeerId, peer_health::PeerHealth, timing::Timing};
-use dorado_net::{CallError, KeyId, REVOKED_REASON, RevocationSet, TrafficCounters, Transport};
+use dorado_net::{
+    CallError, KeyId, PathKind, REVOKED_REASON, RevocationSet, TrafficCounters, Transport,
+};
 use dorado_runtime::{Instant, Runtime};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -120,6 +122,10 @@ impl Rpc {
 
     pub fn has_listened(&self, contact: Contact) -> bool {
         self.transport.has_listened(contact)
+    }
+
+    pub fn find_path(&self, peer: PeerId) -> Option<PathKind> {
+        self.transport.find_path(peer)
     }
 
     pub fn has_relayed(&self, peer: PeerId) -> bool {

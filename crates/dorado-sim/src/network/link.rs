@@ -7,7 +7,7 @@ use dorado_net::TrafficClass;
 /// A reservation is final, so a chunk does not delay lower-priority chunks that are already
 /// queued. It delays their successors by the same amount, which conserves the total bandwidth.
 pub(crate) struct Link {
-    bytes_per_second: u64,
+    pub(crate) bytes_per_second: u64,
     /// For each class, when the link has carried everything of that or a higher priority.
     idle_from_ns: [u64; TrafficClass::ALL.len()],
 }

@@ -169,6 +169,11 @@ impl Network {
         hosts.len() - 1
     }
 
+    /// Changes the bandwidth from host `index`.
+    pub fn set_uplink(&self, index: usize, bytes_per_second: u64) {
+        self.state.lock().hosts[index].uplink.bytes_per_second = bytes_per_second;
+    }
+
     /// Binds `process` to host `index`, and returns its transport.
     pub(crate) fn attach_process(
         self: &Arc<Self>,

@@ -124,9 +124,7 @@ fn scan_sends_few_bytes_while_up_to_four_holders_lack_fragments() {
 }
 
 #[test]
-#[should_panic(expected = "the scan received twice the bytes of its values")]
 fn scan_receives_few_bytes_although_complete_slots_have_spares() {
-    pin_seed(0);
     run_with_options(ClusterOptions::default(), async |cluster, _, reader| {
         assert_scan_costs(cluster, &sort_holders_by_spare_count(cluster), reader).await;
     });
@@ -199,6 +197,6 @@ fn scan_returns_the_values_between_scattered_gaps_and_names_the_keys_that_it_lac
         let cost = measure_scan(cluster, reader, "scattered, 10th on an earlier holder").await;
         assert_eq!(cost.record_count, KEY_COUNT);
         assert!(cost.received_bytes < 2 * TOTAL_VALUE_BYTES, "{cost:?}");
-        assert_eq!(*named_counts.lock(), [KEY_COUNT - results.len()]);
+        assert_eq!(named_counts.lock().iter().sum::<usize>(), KEY_COUNT - results.len());
     });
 }

@@ -1,16 +1,14 @@
 //! The division of a scan's traffic among the holders.
 
-use dorado_core::quorum::READ_QUORUM;
+use dorado_core::quorum::SLOT_COUNT;
 use dorado_sim::LinkOptions;
 
 use crate::fixture::*;
 
 const KEY_COUNT: usize = 3000;
-/// On home links a reader asks one spare holder.
-const FIRST_REQUEST_COUNT: usize = READ_QUORUM + 1;
 
 #[test]
-fn holders_send_similar_parts_of_a_scan_in_one_round() {
+fn holders_send_similar_parts_of_a_scan_with_one_query_each() {
     let options = ClusterOptions { durability_check_share: 0.0, ..ClusterOptions::default() };
     run_script(options, async |cluster| {
         cluster.start_network(14).await.unwrap();
@@ -32,20 +30,20 @@ fn holders_send_similar_parts_of_a_scan_in_one_round() {
         let start_bytes = count_sent_bytes();
         assert_eq!(scan_all(cluster, reader).await, keys);
         let first_holders = std::mem::take(&mut *asked_holders.lock());
-        assert_eq!(first_holders.len(), FIRST_REQUEST_COUNT);
+        assert_eq!(first_holders.len(), SLOT_COUNT);
         // A holder has 25 bytes of each value, and an entry takes about 30.
         for (end, start) in count_sent_bytes().into_iter().zip(start_bytes) {
             assert!(end - start < 40 * KEY_COUNT as u64, "a holder sent {} bytes", end - start);
         }
 
-        // Another holder takes over the parts of one that fails.
+        // Two holders list each part, so one that fails costs no further request.
         let failed_holder = first_holders[3];
         block_requests(cluster, move |message, _| message.target == failed_holder);
         assert_eq!(scan_all(cluster, reader).await, keys);
         let asked_holders = asked_holders.lock();
         assert_eq!(
             asked_holders.iter().filter(|holder| **holder != failed_holder).count(),
-            FIRST_REQUEST_COUNT
+            SLOT_COUNT - 1
         );
     });
 }
@@ -65,12 +63,14 @@ fn scans_of_small_values_spread_over_all_holders() {
         };
         scan_through_all().await;
         let asked_holders = record_requests(cluster, |message, request| {
-            matches!(request, Request::Range(_, RangeRequest::ReadPage(_)))
-                .then_some(message.target)
+            matches!(request, Request::Peer(PeerRequest::FetchBlock(_))).then_some(message.target)
         });
         scan_through_all().await;
         // A reader's request to itself is no message.
         let count_reads = |holder| asked_holders.lock().iter().filter(|&&h| h == holder).count();
-        assert_eq!(Vec::from_iter((0..14).map(count_reads)), [FIRST_REQUEST_COUNT - 1; 14]);
+        let counts = Vec::from_iter((0..14).map(count_reads));
+        let mean_count = counts.iter().sum::<usize>() / 14;
+        let expected_counts = mean_count / 2..=mean_count * 3 / 2;
+        assert!(mean_count > 0 && counts.iter().all(|x| expected_counts.contains(x)), "{counts:?}");
     });
 }

@@ -62,6 +62,7 @@ mod stale_answers;
 mod stale_descriptors;
 mod stranded_entries;
 mod stuck_placement;
+mod unequal_links;
 mod unknown_peers;
 mod unknown_ranges;
 mod unreferenced_fragments;

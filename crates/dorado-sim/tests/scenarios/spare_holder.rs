@@ -1,6 +1,6 @@
-//! The spare holder that a peer on a home link asks for its first page of a range.
+//! The holders beyond a quorum that a peer on a home link asks for its first page of a range.
 
-use dorado_core::quorum::READ_QUORUM;
+use dorado_core::quorum::{READ_QUORUM, SLOT_COUNT};
 use dorado_sim::LinkOptions;
 
 use crate::fixture::*;
@@ -54,7 +54,7 @@ fn scan_on_home_links_needs_no_hedge_for_any_one_slow_holder() {
             // A hedge, or a second request for the slow holder's share, would be sent later.
             let is_one_round = reads.iter().all(|(_, time)| *time == reads[0].1);
             assert!(is_one_round, "p{slow_holder} is slow, and the requests are {reads:?}");
-            assert_eq!(reads.len(), READ_QUORUM + 1);
+            assert_eq!(reads.len(), SLOT_COUNT);
             assert!(duration < FAILURE_TIMEOUT / 3, "p{slow_holder} is slow: {duration:?}");
         }
     });
@@ -88,7 +88,7 @@ fn scan_on_a_local_network_asks_no_spare_holder_in_spite_of_an_upload_limit() {
             (is_read && message.source == reader).then_some(())
         });
         // A reader assumes a home link until it has timed a quorum.
-        for expected_count in [READ_QUORUM + 1, READ_QUORUM] {
+        for expected_count in [SLOT_COUNT, READ_QUORUM] {
             assert_eq!(scan_all(cluster, reader).await, keys);
             assert_eq!(std::mem::take(&mut *reads.lock()).len(), expected_count);
         }

@@ -6,16 +6,18 @@ use bytes::Bytes;
 use dorado_core::{
     Entry, Key, KeyInterval, WriteId,
     coverage::{MissingCause, MissingInterval},
-    page::{Digest, PageQuery},
+    erasure::MAX_COLUMN_VALUE_BYTES,
+    page::{Digest, PageQuery, is_whole_segment},
     page_decoder::PageDecoder,
     quorum::{COMMIT_QUORUM, DATA_FRAGMENT_COUNT},
     resolve::{KnownSegment, MergedPage},
 };
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::partial_results::PartialResults;
 use crate::{
     Record,
-    quorum::{FragmentSet, Source, recover_values},
+    quorum::{BlockFetch, FragmentSet, PendingGuard, Source, decode_values, fetch_fragments},
     ring::Ring,
     rpc::Operation,
 };
@@ -101,24 +103,58 @@ impl DecodedPage {
         });
     }
 
-    /// Completes the records whose values can be decoded with more fragments from `sources`.
+    /// Completes the records whose values can be decoded with more fragments from `sources`. Those
+    /// are asked in their order, unless there is a `block_fetch`.
     pub async fn fetch_values(
         &mut self,
         ring: &Arc<Ring>,
         sources: &[Source],
+        block_fetch: Option<(BlockFetch<'_>, Option<PendingGuard<'_>>)>,
         operation: &Operation,
     ) {
         let rows = std::mem::take(&mut self.undecoded);
         let record_indexes: Vec<_> = rows.iter().map(|row| row.record_index).collect();
         let (entries, mut sets): (Vec<_>, Vec<_>) =
             rows.into_iter().map(|row| (row.entry, row.fragments)).unzip();
+        match block_fetch {
+            Some((block_fetch, guard)) => block_fetch.fetch_blocks(&mut sets, guard).await,
+            None => {
+                fetch_fragments(ring, &mut sets, sources, FragmentSet::count_lacking, operation)
+                    .await;
+            }
+        }
         let mut values =
-            recover_values(ring, &entries, &mut sets, sources, operation).await.into_iter();
+            decode_values(ring, &entries, &mut sets, sources, operation).await.into_iter();
         for ((record_index, entry), fragments) in record_indexes.into_iter().zip(entries).zip(sets)
         {
             self.undecoded.push(UndecodedRow { record_index, entry, fragments });
         }
         self.insert_values(|_, _| values.next()?.map(Bytes::from));
+    }
+
+    /// Adds to `whole_segments` those of `segments` whose values were fetched one by one.
+    pub fn complete_segments(&mut self, segments: &[(Digest, KnownSegment)]) {
+        let records: FxHashMap<_, _> =
+            self.records.iter().map(|x| ((&x.key, x.version.write_id), &x.value[..])).collect();
+        let first_key = self.records.first().map(|record| &record.key);
+        let whole: FxHashSet<_> = self.whole_segments.iter().map(|(digest, _)| *digest).collect();
+        for (digest, KnownSegment { entries, .. }) in segments {
+            let find_value = |(key, entry): &(Key, Entry)| match entry.is_tombstone {
+                true => Some(&[][..]),
+                // The query's bound may have cut the segment of the first key.
+                false if Some(key) == first_key => None,
+                false if entry.value_length as usize > MAX_COLUMN_VALUE_BYTES => None,
+                false => records.get(&(key, entry.version.write_id)).copied(),
+            };
+            if is_whole_segment(entries)
+                && !whole.contains(digest)
+                && let Some(values) = entries.iter().map(find_value).collect::<Option<Vec<_>>>()
+            {
+                let values = Some(values.concat().into());
+                self.whole_segments
+                    .push((*digest, KnownSegment { entries: entries.clone(), values }));
+            }
+        }
     }
 
     /// Removes the records that have no value. Returns one missing interval for each run of them.

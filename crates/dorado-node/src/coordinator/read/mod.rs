@@ -43,6 +43,8 @@ pub struct PageRequest<'a> {
     pub progress: Progress,
     /// False to learn whether the holders themselves still have enough fragments.
     pub uses_caches: bool,
+    /// Orders the transfers of the pages of one scan.
+    pub block_request_lock: Option<&'a tokio::sync::Mutex<u64>>,
     pub priority: Priority,
 }
 
@@ -105,6 +107,7 @@ impl Coordinator {
             timeout,
         };
         let request = PageRequest {
+            block_request_lock: None,
             scan: &scan,
             hashes: HashInterval::from_key(key),
             progress: Progress::default(),

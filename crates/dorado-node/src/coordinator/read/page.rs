@@ -24,8 +24,8 @@ use crate::{
     Record, ScanRequest,
     coordinator::Coordinator,
     quorum::{
-        PageOptions, QuorumAnswers, Registers, Superseded, collect_answers, list_sources,
-        rank_slots,
+        BlockFetch, PageOptions, QuorumAnswers, Registers, Superseded, collect_answers,
+        enqueue_for_lock, list_sources, rank_slots,
     },
     ring::Route,
     rpc::Operation,
@@ -33,6 +33,9 @@ use crate::{
 
 /// The full pages that the pages of all partitions of an interval add up to.
 const PARTITIONED_PAGE_COUNT: f64 = 2.0;
+
+/// The fragments that a holder sends with its digests. More would let a slow link delay the quorum.
+const MAX_INLINE_FRAGMENT_BYTES: usize = 16 << 10;
 
 const DECLARED_LOSS_REASON: &str = "an operator declared the earlier data of this interval lost";
 
@@ -108,15 +111,21 @@ impl Coordinator {
                 operation,
             )
         };
+        let ranked_slots = options.fragment_limit.map(|_| options.ranked_slots.clone());
+        let is_later_page =
+            request.scan.limit.is_none() && operation.progress.get_chunk_count() > 0;
+        let request_lock = request.block_request_lock.filter(|_| is_later_page);
+        let request_guard = request_lock.filter(|_| ranked_slots.is_some()).map(enqueue_for_lock);
         let start = self.runtime.now();
         let result =
             collect_answers(&self.ring, route, &query, PagePurpose::Read, options, operation).await;
-        let QuorumAnswers { answers, quorum, requests_caching, asked, referrals, .. } = result
-            .map_err(|answers| {
+        let QuorumAnswers { answers, quorum, requests_caching, asked, referrals, holders, .. } =
+            result.map_err(|answers| {
                 *partial = partial.take().or_else(|| PartialResults::from_answers(answers, &query));
                 Superseded
             })?;
         self.read_statistics.record_quorum_time(self.runtime.now() - start);
+        self.source_speeds.record_reports(descriptor, &holders, self.runtime.now());
 
         // 2. Each key has its highest version among them, and only a value with the hash of that version.
         let merged = answers.merge_pages(quorum, &query.interval, query.direction);
@@ -143,11 +152,22 @@ impl Coordinator {
         };
         let fetch_values = async {
             if !page.undecoded.is_empty() {
-                let ranked_slots = rank_slots(&self.ring, descriptor, quorum, |index| {
+                let block_fetch =
+                    ranked_slots.filter(|_| referrals.is_empty()).map(|ranked_slots| BlockFetch {
+                        ring: &self.ring,
+                        descriptor,
+                        ranked_slots,
+                        holders: &holders,
+                        speeds: &self.source_speeds,
+                        operation,
+                    });
+                let exhausted = quorum - holders.get_omitting_slots();
+                let ranked_slots = rank_slots(&self.ring, descriptor, exhausted, |index| {
                     index >= DATA_FRAGMENT_COUNT
                 });
                 let sources = list_sources(descriptor, ranked_slots, referrals);
-                page.fetch_values(&self.ring, &sources, operation).await;
+                let block_fetch = block_fetch.map(|block_fetch| (block_fetch, request_guard));
+                page.fetch_values(&self.ring, &sources, block_fetch, operation).await;
             }
             Ok(())
         };
@@ -184,7 +204,11 @@ impl Coordinator {
             }
         }
         if let Some(answers) = answers.filter(|_| is_cached && !request.scan.keys_only) {
-            self.cache.lock().insert_page(query.direction, &page, answers.into_segments());
+            let segments = answers.into_segments();
+            if !holders.get_omitting_slots().is_empty() {
+                page.complete_segments(&segments);
+            }
+            self.cache.lock().insert_page(query.direction, &page, segments);
             if requests_caching {
                 self.confirm_caching(
                     descriptor,
@@ -245,7 +269,18 @@ impl Coordinator {
         // An often overwritten key is decoded only from 10 holders that all receive its writes.
         let get_cost =
             |index: usize| (miss_counts[index], avoids_parity && index >= DATA_FRAGMENT_COUNT);
+        let fetches_blocks = is_network_bound
+            && is_scan
+            && query.reads_values
+            && miss_counts.iter().all(|count| *count == 0);
+        // Busy holders admit pages by their backlog, in which later requests for blocks would not count.
+        let get_fragment_limit =
+            || match self.source_speeds.are_uplinks_busy(descriptor, self.runtime.now()) {
+                true => usize::MAX,
+                false => MAX_INLINE_FRAGMENT_BYTES,
+            };
         PageOptions {
+            fragment_limit: fetches_blocks.then(get_fragment_limit),
             required_slots: SlotSet::EMPTY,
             spare_count: usize::from(is_network_bound && is_first_page),
             ranked_slots: rank_slots(&self.ring, descriptor, SlotSet::EMPTY, get_cost),

@@ -60,8 +60,7 @@ use crate::{
     MemoryAccount, MemoryCharge, Record, ScanEvent, ScanRequest, ScanSummary, rpc::Operation,
 };
 
-/// The pages of one range that are read at a time. They may all end together, which leaves the link
-/// idle for one round trip.
+/// The pages of one range that are read at a time.
 const CONCURRENT_PAGE_COUNT: usize = 4;
 /// Partitions that are read at a time.
 const CONCURRENT_PARTITION_COUNT: usize = 64;
@@ -104,6 +103,7 @@ struct Scan {
     /// True once any page has had a failure.
     has_failure: AtomicBool,
     window: ReadAhead,
+    block_request_lock: tokio::sync::Mutex<u64>,
     permits: ScanPermits,
     admission: Arc<ScanAdmission>,
     deletions: Arc<Mutex<Deletions>>,
@@ -267,12 +267,21 @@ impl Scan {
         let mut remainder = None;
         let mut has_page_failed = false;
         let mut page_ends = None::<BoxFuture<Vec<Key>>>;
+        let mut ends_timeout = Duration::ZERO;
         let mut lists_first = !keys_only && limit.is_some_and(|limit| limit <= MAX_LISTED_LIMIT);
         while !merge.is_finished()
             && let Ok(permit) = pages.reserve().await
         {
-            // The scan never waits for the ends: it reads the next page meanwhile.
-            if let Some(ends) = page_ends.as_mut().and_then(FutureExt::now_or_never) {
+            // A further page alone would idle the link for two round trips. So the scan waits briefly
+            // for the ends, and then reads the next page meanwhile.
+            let ends = match (&mut page_ends, std::mem::take(&mut ends_timeout)) {
+                (None, _) => None,
+                (Some(ends), Duration::ZERO) => ends.now_or_never(),
+                (Some(ends), timeout) => {
+                    self.coordinator.runtime.run_with_timeout(timeout, ends).await
+                }
+            };
+            if let Some(ends) = ends {
                 page_ends = Some(future::pending().boxed());
                 let parts =
                     remainder.take().map(|unread| divide_interval(unread, &ends, direction));
@@ -295,6 +304,7 @@ impl Scan {
                     return None;
                 }
             }
+            let page_start = self.coordinator.runtime.now();
             let mut reads = self.plan_reads(&mut merge);
             // Each partition would otherwise send several times its fraction of the values.
             if reads.len() > 1
@@ -312,6 +322,7 @@ impl Scan {
                 let is_long = limit.is_none() && page.missing.is_empty() && page_ends.is_none();
                 if let Some(unread) = remainder.as_ref().filter(|_| is_long) {
                     page_ends = self.coordinator.request_page_ends(&self.request, unread);
+                    ends_timeout = (self.coordinator.runtime.now() - page_start) / 2;
                 }
                 has_page_failed = limit.is_none() && !page.missing.is_empty();
                 permit.send(page);
@@ -403,6 +414,7 @@ impl Scan {
         let request =
             ScanRequest { interval: unread.interval, limit, keys_only, timeout, ..self.request };
         let request = PageRequest {
+            block_request_lock: Some(&self.block_request_lock),
             scan: &request,
             hashes: unread.hashes,
             progress,
@@ -591,6 +603,7 @@ impl Coordinator {
             has_timed_out: false.into(),
             has_failure: false.into(),
             window: ReadAhead::default(),
+            block_request_lock: Default::default(),
             permits: ScanPermits::new(&request, priority),
             admission: admission.clone(),
             deletions: Arc::default(),

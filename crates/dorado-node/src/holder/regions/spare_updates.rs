@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use dorado_core::{
-    Direction, Entry, Key, KeyInterval, RangeId,
+    Direction, Entry, Key, KeyInterval, RangeId, Rectangle,
     packing::Rows,
     region::Role,
     row::{RegionSummary, find_fragment},
@@ -42,6 +42,15 @@ impl RegionStore {
     pub fn has_changed_rows(&self, range: &RangeId) -> bool {
         let _state = self.state.read();
         self.changed_keys.lock().list_keys(&range.rectangle).next().is_some()
+    }
+
+    /// Returns the smallest interval with the keys in `rectangle` that the spares have not been sent.
+    pub fn find_changed_interval(&self, rectangle: &Rectangle) -> Option<KeyInterval> {
+        let changed_keys = self.changed_keys.lock();
+        let mut keys = changed_keys.list_keys(rectangle);
+        let first = keys.next()?;
+        let last = keys.last().unwrap_or(first);
+        Some(KeyInterval::from_key(first).extend(&KeyInterval::from_key(last)))
     }
 
     /// Returns a batch of the changed rows of `range`, and forgets that they have changed. The last

@@ -49,6 +49,7 @@ impl Maintenance {
         }
         let spare_count = usize::from(source_count > READ_QUORUM && is_urgent(operation.class));
         let options = PageOptions {
+            fragment_limit: None,
             spare_count,
             ranked_slots,
             own_page,

@@ -1,0 +1,242 @@
+//! Runs a [`BlockSchedule`] over the network: fetches the fragments of a page whose entries are known.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use dorado_core::{
+    Descriptor, KeyInterval, SlotSet,
+    block_schedule::{BLOCK_BYTES, BlockDemand, BlockRequest, BlockSchedule, BlockSource},
+    quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
+};
+use futures::{
+    FutureExt, StreamExt,
+    future::{self, BoxFuture, abortable},
+    stream::FuturesUnordered,
+};
+use tokio::sync::{Mutex, MutexGuard};
+
+use super::{
+    FragmentSet, HolderReports, Source, SourceSpeeds,
+    fetch::{IDLE_WAITS_PER_TIMEOUT, fetch_by_name, insert_fragments},
+    interval_fetch::{MIN_BLOCK_WRITES, fetch_block},
+    list_sources,
+    source_speeds::count_received_bytes,
+    sources::choose_hedge_policy,
+};
+use crate::{
+    ring::Ring,
+    rpc::{BlockingReason, Operation, messages::FetchedFragment},
+};
+
+/// How often the schedule looks for overdue responses.
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// The part of a page that is outstanding when the next one is requested. It covers a round trip.
+const OVERLAP_FRACTION: f64 = 0.75;
+
+/// The holders and spares of one page.
+pub struct BlockFetch<'a> {
+    pub ring: &'a Arc<Ring>,
+    pub descriptor: &'a Descriptor,
+    /// All 14 slots. Of two equally fast holders, the earlier one is asked first.
+    pub ranked_slots: Vec<usize>,
+    pub holders: &'a HolderReports,
+    pub speeds: &'a SourceSpeeds,
+    pub operation: &'a Operation,
+}
+
+/// It guards the count of received bytes at which the pages requested so far will have arrived.
+pub type PendingGuard<'a> = BoxFuture<'a, MutexGuard<'a, u64>>;
+
+/// Enters the queue of `lock` at once. With it, the pages of a scan send their requests in order. Pages
+/// that shared the downlink would end together, and leave it idle until the next ones have their entries.
+pub fn enqueue_for_lock(lock: &Mutex<u64>) -> PendingGuard<'_> {
+    let mut pending = lock.lock().boxed();
+    match (&mut pending).now_or_never() {
+        Some(guard) => future::ready(guard).boxed(),
+        None => pending,
+    }
+}
+
+fn divide_into_blocks(sets: &[FragmentSet], block_bytes: usize) -> Vec<Range<usize>> {
+    let (mut blocks, mut start, mut byte_count) = (Vec::new(), 0, 0);
+    for (index, set) in sets.iter().enumerate() {
+        byte_count += set.length;
+        if byte_count >= block_bytes || index + 1 == sets.len() {
+            blocks.push(start..index + 1);
+            (start, byte_count) = (index + 1, 0);
+        }
+    }
+    blocks
+}
+
+fn measure_demand(sets: &[FragmentSet]) -> BlockDemand {
+    let mut demand = BlockDemand::default();
+    for set in sets {
+        let absent_slots = SlotSet::from_predicate(|index| set.fragments[index].is_none());
+        let lacking_count = absent_slots.len().saturating_sub(SLOT_COUNT - DATA_FRAGMENT_COUNT);
+        if lacking_count > 0 {
+            demand.lacking_count = demand.lacking_count.max(lacking_count);
+            demand.useful_slots = demand.useful_slots | absent_slots;
+            demand.byte_count += set.length;
+        }
+    }
+    demand
+}
+
+impl BlockFetch<'_> {
+    /// Adds fragments to `sets`, which are in visiting order, until each has 10 or no source is left.
+    /// `request_guard` is held until the first part of them has arrived.
+    pub async fn fetch_blocks(
+        self,
+        sets: &mut [FragmentSet],
+        request_guard: Option<PendingGuard<'_>>,
+    ) {
+        let BlockFetch { ring, operation, .. } = self;
+        operation.set_blocking_reason(BlockingReason::Fragments);
+        // A later page is one block, so that all of it arrives before the next page.
+        let block_bytes = request_guard.as_ref().map_or(BLOCK_BYTES, |_| usize::MAX);
+        let blocks = divide_into_blocks(sets, block_bytes);
+        let sources = list_sources(self.descriptor, self.ranked_slots.clone(), Vec::new());
+        let mut schedule = self.create_schedule(sets, &blocks, &sources);
+        let hedge_delay = choose_hedge_policy(&ring.timing, operation, 0).max_delay;
+        let mut request_guard = match request_guard {
+            Some(guard) => ring.runtime.run_with_timeout(hedge_delay, guard).await,
+            None => None,
+        };
+        let (mut calls, mut outstanding) = (FuturesUnordered::new(), Vec::new());
+        let mut chunk_count = operation.progress.get_chunk_count();
+        let start = ring.runtime.now();
+        let (mut progress_time, mut timeout_time) = (start, start + hedge_delay);
+        let quorum_time = self.holders.get_slowest_latency();
+        tracing::trace!(?start, ?quorum_time, row_count = sets.len(), "fetching blocks");
+        let are_uplinks_busy = self.speeds.are_uplinks_busy(self.descriptor, start);
+        let required_bytes =
+            sets.iter().map(|set| set.count_lacking() * set.length).sum::<usize>() as u64;
+        let overlap_bytes = (required_bytes as f64 * OVERLAP_FRACTION) as u64;
+        if let Some(end) = &mut request_guard {
+            let received_bytes = count_received_bytes(ring);
+            **end = (**end).clamp(received_bytes, received_bytes + overlap_bytes) + required_bytes;
+        }
+        loop {
+            let is_downlink_busy = self.speeds.is_downlink_busy(ring);
+            for request in
+                schedule.poll_requests(ring.runtime.now(), is_downlink_busy || are_uplinks_busy)
+            {
+                let source = &sources[request.source_index];
+                let call = self.request_block(source, sets, blocks[request.block_index].clone());
+                let (call, handle) = abortable(call.map(move |response| (request, response)));
+                calls.push(call);
+                tracing::trace!(?start, ?request, path = ?ring.rpc.find_path(source.holder.id), is_downlink_busy, "requested a block");
+                outstanding.push((request, handle));
+            }
+            request_guard.take_if(|end| count_received_bytes(ring) + overlap_bytes >= **end);
+            if outstanding.is_empty() {
+                break;
+            }
+            let mut next = ring.runtime.run_with_timeout(POLL_INTERVAL, calls.next()).await;
+            let now = ring.runtime.now();
+            while let Some(Some(result)) = next {
+                if let Ok((request, (set_indexes, fetched))) = result {
+                    let byte_count: usize =
+                        fetched.iter().map(|fragment| fragment.data.len()).sum();
+                    // The transport does not count the last chunk of a response.
+                    if byte_count > 0 {
+                        operation.progress.record_chunk();
+                    }
+                    tracing::trace!(?start, ?request, byte_count, "received a block");
+                    insert_fragments(sets, &set_indexes, fetched);
+                    let demand = measure_demand(&sets[blocks[request.block_index].clone()]);
+                    let cancelled = schedule.handle_response(request, byte_count, demand, now);
+                    let has_ended = |other: &_| *other == request || cancelled.contains(other);
+                    let ended = outstanding.extract_if(.., |(other, _)| has_ended(other));
+                    ended.for_each(|(_, handle)| handle.abort());
+                }
+                next = calls.next().now_or_never();
+            }
+            if std::mem::replace(&mut chunk_count, operation.progress.get_chunk_count())
+                != chunk_count
+            {
+                (progress_time, timeout_time) = (now, now + hedge_delay);
+            } else if now >= timeout_time {
+                schedule.handle_timeout();
+                timeout_time = now + hedge_delay;
+            }
+            // A slow source is not a lost one, so the read waits for it while it has time.
+            let is_suspected = |(request, _): &(BlockRequest, _)| {
+                ring.is_suspected(sources[request.source_index].holder.id)
+            };
+            let idle_timeout = 2 * hedge_delay + operation.timeout / IDLE_WAITS_PER_TIMEOUT;
+            if operation.get_remaining_time().is_zero()
+                || now >= progress_time + idle_timeout && outstanding.iter().all(is_suspected)
+            {
+                break;
+            }
+        }
+        for (index, seconds_per_byte) in schedule.list_measurements() {
+            let peer = sources[index].holder.id;
+            self.speeds.record_transfer(peer, seconds_per_byte, ring.runtime.now());
+        }
+    }
+
+    fn create_schedule(
+        &self,
+        sets: &[FragmentSet],
+        blocks: &[Range<usize>],
+        sources: &[Source],
+    ) -> BlockSchedule {
+        let BlockFetch { ring, descriptor, holders, .. } = *self;
+        let get_span = |block: &Range<usize>| {
+            let [first, last] = [block.start, block.end - 1].map(|index| &sets[index].key);
+            KeyInterval::from_key(first).extend(&KeyInterval::from_key(last))
+        };
+        let spans: Vec<_> = blocks.iter().map(get_span).collect();
+        let (all_keys, unspared_keys) = (KeyInterval::default(), holders.unite_unspared_keys());
+        let speeds = self.speeds.estimate_speeds(ring, sources, holders);
+        let describe_source = |(index, source): (usize, &Source)| {
+            let (peer, slot_index) = (source.holder.id, source.fragment_index);
+            let is_avoided = ring.rpc.get_health().is_avoided(peer, ring.runtime.now());
+            let lacking_keys = match &holders.reports[slot_index] {
+                Some((_, report)) if index < SLOT_COUNT => report.lacking_keys.as_ref(),
+                _ if is_avoided || ring.is_suspected(peer) => Some(&all_keys),
+                _ if index >= SLOT_COUNT => unspared_keys.as_ref(),
+                _ if descriptor.is_slot_filling(slot_index) => Some(&all_keys),
+                _ => None,
+            };
+            let is_unlikely = |span| lacking_keys.is_some_and(|keys| keys.overlaps(span));
+            let is_unlikely = spans.iter().map(is_unlikely).collect();
+            BlockSource { slot_index, speed: speeds[index], is_unlikely }
+        };
+        BlockSchedule::new(
+            blocks.iter().map(|block| measure_demand(&sets[block.clone()])).collect(),
+            sources.iter().enumerate().map(describe_source).collect(),
+        )
+    }
+
+    /// Returns the call for what the sets of `block` lack of `source`. It yields their indexes, and
+    /// the fragments.
+    fn request_block<'s>(
+        &'s self,
+        source: &'s Source,
+        sets: &[FragmentSet],
+        block: Range<usize>,
+    ) -> impl Future<Output = (Vec<usize>, Vec<FetchedFragment>)> + use<'s> {
+        let is_needed = |&index: &usize| {
+            sets[index].count_lacking() > 0
+                && sets[index].fragments[source.fragment_index].is_none()
+        };
+        let set_indexes: Vec<_> = block.filter(is_needed).collect();
+        let needed = set_indexes.iter().map(|&index| &sets[index]);
+        let lengths: Vec<_> = needed.clone().map(|set| set.length).collect();
+        let writes: Vec<_> = needed.map(|set| (set.key.clone(), set.write_id)).collect();
+        let (ring, operation, hashes) = (self.ring, self.operation, self.descriptor.hashes);
+        async move {
+            if writes.len() >= MIN_BLOCK_WRITES
+                && let Some(fetched) =
+                    fetch_block(ring, source, hashes, &writes, &lengths, operation).await
+            {
+                return (set_indexes, fetched);
+            }
+            (set_indexes, fetch_by_name(ring, source.holder, writes, operation).await)
+        }
+    }
+}

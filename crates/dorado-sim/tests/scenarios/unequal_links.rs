@@ -1,0 +1,71 @@
+//! Scans from holders and spares whose uplinks differ. The reader has not measured any of them.
+
+use dorado_net::TrafficClass;
+use dorado_sim::LinkOptions;
+
+use crate::fixture::*;
+
+const PEER_COUNT: usize = 30;
+/// The 200 KB of one slot take 4 s at this rate.
+const SLOW_BYTES_PER_SECOND: u64 = 50_000;
+
+/// Scans `key_count` values while the uplinks of the first `slow_count` holders are slow. Returns the
+/// scan's time, and the bytes that its peer received for each byte of the values.
+fn measure_scan(key_count: usize, value_bytes: usize, slow_count: usize) -> (Duration, f64) {
+    let mut result = None;
+    let options = ClusterOptions { durability_check_share: 0.0, ..ClusterOptions::default() };
+    run_script(options, async |cluster| {
+        cluster.start_network(PEER_COUNT).await.unwrap();
+        wait_for_spare_count(cluster, 14).await;
+        wait_until_stable(cluster).await;
+        let keys = put_values(cluster, 0, key_count, value_bytes).await;
+        let reader = cluster.add_peer(LinkOptions::default());
+        block_placement(cluster, reader);
+        wait_until_ready(cluster, reader).await;
+        wait_until_stable(cluster).await;
+        get_version(cluster, reader).await.unwrap();
+        let (holders, network) = (cluster.list_holders(KEY.as_bytes()), cluster.get_network());
+        let set_uplinks = |bytes_per_second| {
+            holders[..slow_count]
+                .iter()
+                .for_each(|&peer| network.set_uplink(peer, bytes_per_second));
+        };
+        set_uplinks(SLOW_BYTES_PER_SECOND);
+        let received_bytes = Arc::new(Mutex::new(0));
+        let counter = received_bytes.clone();
+        network.add_filter(move |message| {
+            if message.class == TrafficClass::Foreground && message.target == reader {
+                *counter.lock() += message.payload.len();
+            }
+            Verdict::Deliver
+        });
+        let start = cluster.get_time();
+        assert_eq!(scan_all(cluster, reader).await, keys);
+        let traffic_ratio = *received_bytes.lock() as f64 / (key_count * value_bytes) as f64;
+        result = Some((cluster.get_time() - start, traffic_ratio));
+        println!("{key_count} values, {slow_count} slow holders: {result:?}");
+        set_uplinks(LinkOptions::default().uplink_bytes_per_second);
+    });
+    result.unwrap()
+}
+
+#[test]
+fn scan_on_equal_links_receives_each_fragment_once() {
+    let (duration, traffic_ratio) = measure_scan(20, 100_000, 0);
+    assert!(duration < Duration::from_millis(450), "{duration:?}");
+    assert!(traffic_ratio < 1.05, "{traffic_ratio}");
+}
+
+#[test]
+fn scan_of_large_values_takes_the_fragments_of_six_slow_holders_from_spares() {
+    let (duration, traffic_ratio) = measure_scan(20, 100_000, 6);
+    assert!(duration < Duration::from_secs(2), "{duration:?}");
+    assert!(traffic_ratio < 1.55, "{traffic_ratio}");
+}
+
+#[test]
+fn scan_of_small_values_does_not_wait_for_the_fragments_of_slow_holders() {
+    let (duration, traffic_ratio) = measure_scan(5000, 250, 4);
+    assert!(duration < Duration::from_millis(1500), "{duration:?}");
+    assert!(traffic_ratio < 2.0, "{traffic_ratio}");
+}
