@@ -184,11 +184,12 @@ impl Network {
         let now_ns = self.executor.get_time_ns();
         let host = &mut state.hosts[target];
         let wire_length = chunk.get_wire_length();
-        host.counters.received_bytes[class.get_counter_index()] += wire_length as u64;
         // An idle downlink carried the chunk while the uplink did, and adds no delay.
         let start_ns = now_ns.saturating_sub(host.downlink.get_transfer_time_ns(wire_length));
         let received_ns = host.downlink.reserve_bytes(start_ns, class, wire_length);
         let finish_chunk = move |network: &Arc<Network>, state: &mut State| {
+            let counters = &mut state.hosts[target].counters;
+            counters.received_bytes[class.get_counter_index()] += wire_length as u64;
             if chunk.is_last() {
                 network.deliver_message(state, chunk.envelope);
             } else {
