@@ -54,7 +54,9 @@ two round trips.
 | The lock's queue entered before the quorum, a brief wait for the page ends, and windows of 128 instead of 96 KiB | 83%. The last block is requested too late to cover a round trip. |
 | The lock released after a third of the bytes | 82%. A source interleaves its responses, so they complete late and together, and the next window comes too late. |
 | The lock released after a round trip, and blocks of 96 KiB, so that a page is requested at once | 80%. The third block exceeded the window, and queued behind the next pages. |
-| One block for each later page, and the lock released by the count of received bytes, with 3/4 of a page outstanding | 85.6%, and 85.8% in reverse |
+| One block for each later page, and the lock released by the count of received bytes, with 3/4 of a page outstanding | 81% to 88% over 15 seeds. The simulator counted bytes before its downlink's queue, so the lock was released too early. |
+| The same with that counter corrected | 84% to 88% over 20 seeds. The four tasks entered the lock's queue in random order. |
+| Those tasks started 1 ms apart | 87% to 88% over 20 seeds, in both directions |
 
 The larger window has a price: the scan with 6 unknown slow holders went from 0.97 to 1.28 s.
 

@@ -62,6 +62,8 @@ use crate::{
 
 /// The pages of one range that are read at a time.
 const CONCURRENT_PAGE_COUNT: usize = 4;
+/// Tasks that are spawned together run in any order, but the first part must be transferred first.
+const PART_START_INTERVAL: Duration = Duration::from_millis(1);
 /// Partitions that are read at a time.
 const CONCURRENT_PARTITION_COUNT: usize = 64;
 /// The limit up to which a scan across partitions lists the keys before it reads their values.
@@ -175,7 +177,7 @@ impl Scan {
             }
             let part = match self.find_part(&interval).await {
                 Ok(part) => {
-                    self.start_part(part.clone(), sender, self.create_progress());
+                    self.start_part(part.clone(), sender, self.create_progress(), Duration::ZERO);
                     part
                 }
                 Err(failure) => {
@@ -223,9 +225,13 @@ impl Scan {
         part: KeyInterval,
         pages: Sender<RecordPage>,
         progress: Progress,
+        delay: Duration,
     ) {
         let scan = self.clone();
         self.coordinator.runtime.spawn(async move {
+            if !delay.is_zero() {
+                scan.coordinator.runtime.sleep(delay).await;
+            }
             select(pin!(scan.read_part(part, None, &pages, progress)), pin!(pages.closed())).await;
         });
     }
@@ -238,9 +244,10 @@ impl Scan {
         pages: &Sender<RecordPage>,
         get_progress: impl Fn() -> Progress,
     ) {
-        let mut started = parts.into_iter().map(|part| {
+        let mut started = parts.into_iter().enumerate().map(|(index, part)| {
             let (sender, receiver) = mpsc::channel(1);
-            self.start_part(part, sender, get_progress());
+            let delay = PART_START_INTERVAL * if index < window_size { index as u32 } else { 0 };
+            self.start_part(part, sender, get_progress(), delay);
             receiver
         });
         let mut window: VecDeque<_> = started.by_ref().take(window_size).collect();
