@@ -51,8 +51,6 @@ impl Priority {
 #[derive(Debug)]
 pub struct HolderBacklog {
     max_memory_bytes: usize,
-    /// Without a limit the rate is unknown, and only memory bounds the pages.
-    upload_bytes_per_second: Option<usize>,
     memory_bytes: usize,
     page_bytes_by_reader: BTreeMap<PeerId, usize>,
     shedding_end: Duration,
@@ -60,10 +58,9 @@ pub struct HolderBacklog {
 
 impl HolderBacklog {
     /// Returns an empty backlog.
-    pub fn new(max_memory_bytes: usize, upload_bytes_per_second: Option<u64>) -> HolderBacklog {
+    pub fn new(max_memory_bytes: usize) -> HolderBacklog {
         HolderBacklog {
             max_memory_bytes,
-            upload_bytes_per_second: upload_bytes_per_second.map(|rate| rate as usize),
             memory_bytes: 0,
             page_bytes_by_reader: BTreeMap::new(),
             shedding_end: Duration::ZERO,
@@ -75,15 +72,21 @@ impl HolderBacklog {
         priority.is_admitted(self.memory_bytes, self.max_memory_bytes)
     }
 
-    /// Returns false if a read with `priority` is refused.
-    pub fn admit_read(&mut self, priority: Priority, now: Duration) -> bool {
+    /// Returns false if a read with `priority` is refused. Without a rate, only memory bounds the pages.
+    pub fn admit_read(
+        &mut self,
+        priority: Priority,
+        uplink_bytes_per_second: Option<u64>,
+        now: Duration,
+    ) -> bool {
         if !priority.is_admitted(self.memory_bytes, self.max_memory_bytes) {
             return false;
         }
-        let Some(rate) = self.upload_bytes_per_second.filter(|_| priority.is_refusable()) else {
+        let Some(rate) = uplink_bytes_per_second.filter(|_| priority.is_refusable()) else {
             return true;
         };
-        let convert_seconds = |seconds| rate.saturating_mul(seconds).max(MIN_BACKLOG_BYTES);
+        let convert_seconds =
+            |seconds| (rate as usize).saturating_mul(seconds).max(MIN_BACKLOG_BYTES);
         let max_bytes = convert_seconds(MAX_BACKLOG_SECONDS);
         let shares = self.page_bytes_by_reader.values();
         let page_bytes = shares.map(|bytes| (max_bytes / READER_SHARE_DIVISOR).min(*bytes)).sum();

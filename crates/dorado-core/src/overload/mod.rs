@@ -6,10 +6,12 @@
 
 mod holder;
 mod lag;
+mod refusals;
 mod work_queue;
 
 pub use holder::{HolderBacklog, Priority};
 pub use lag::LagMeter;
+pub use refusals::RefusalHistory;
 
 use std::{collections::VecDeque, time::Duration};
 

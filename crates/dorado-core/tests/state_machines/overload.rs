@@ -14,6 +14,7 @@ const STEP: Duration = Duration::from_millis(10);
 const STEPS_PER_SECOND: usize = 100;
 const TIMEOUT: Duration = Duration::from_secs(4);
 const HOME_DOWNLINK_BYTES_PER_SECOND: usize = 12_500_000;
+const HOME_UPLINK_RATE: Option<u64> = Some(2_500_000);
 const SCAN: WorkRequest =
     WorkRequest { class: WorkClass::Scan, cost_bytes: 2_000_000, timeout: Some(TIMEOUT) };
 const PUT: WorkRequest = WorkRequest { class: WorkClass::SmallWrite, cost_bytes: 2000, ..SCAN };
@@ -233,7 +234,7 @@ fn long_scan_on_a_slow_link_does_not_cause_the_refusal_of_another() {
 #[test]
 fn holder_refuses_low_priorities_from_half_of_its_memory_and_all_at_the_whole() {
     let lowest = (0..1000).map(Priority::from_seed).min().unwrap();
-    let mut backlog = HolderBacklog::new(1_020_000, None);
+    let mut backlog = HolderBacklog::new(1_020_000);
     for expected in [[false, true], [false, false]] {
         backlog.add_bytes(None, 510_000);
         assert_eq!(
@@ -242,7 +243,9 @@ fn holder_refuses_low_priorities_from_half_of_its_memory_and_all_at_the_whole() 
         );
     }
     backlog.remove_bytes(None, 510_001);
-    assert!(backlog.admit_write(lowest) && backlog.admit_read(lowest, Duration::ZERO));
+    assert!(
+        backlog.admit_write(lowest) && backlog.admit_read(lowest, HOME_UPLINK_RATE, Duration::ZERO)
+    );
 }
 
 #[test]
@@ -266,7 +269,7 @@ fn lasting_lag_refuses_low_priorities_and_a_pause_refuses_nothing() {
 }
 
 fn create_backlog(reader_count: u8, bytes_per_reader: usize) -> HolderBacklog {
-    let mut backlog = HolderBacklog::new(usize::MAX, Some(2_500_000));
+    let mut backlog = HolderBacklog::new(usize::MAX);
     (0..reader_count)
         .for_each(|index| backlog.add_bytes(Some(create_reader(index)), bytes_per_reader));
     backlog
@@ -281,22 +284,22 @@ fn create_reader(index: u8) -> PeerId {
 #[test]
 fn holder_refuses_only_beyond_the_timeout_and_not_for_a_few_slow_readers() {
     let lowest = (0..1000).map(Priority::from_seed).min().unwrap();
-    assert!(create_backlog(39, 250_000).admit_read(lowest, Duration::ZERO));
-    assert!(create_backlog(4, 10_000_000).admit_read(lowest, Duration::ZERO));
+    assert!(create_backlog(39, 250_000).admit_read(lowest, HOME_UPLINK_RATE, Duration::ZERO));
+    assert!(create_backlog(4, 10_000_000).admit_read(lowest, HOME_UPLINK_RATE, Duration::ZERO));
     let mut backlog = create_backlog(40, 250_000);
-    assert!(!backlog.admit_read(lowest, Duration::ZERO));
-    assert!(backlog.admit_read(Priority::HIGHEST, Duration::ZERO));
+    assert!(!backlog.admit_read(lowest, HOME_UPLINK_RATE, Duration::ZERO));
+    assert!(backlog.admit_read(Priority::HIGHEST, HOME_UPLINK_RATE, Duration::ZERO));
 }
 
 #[test]
 fn overloaded_holders_refuse_the_same_reads() {
     let [fuller, emptier] = [17, 13].map(|reader_count| {
         let mut backlog = create_backlog(40, 250_000);
-        assert!(!backlog.admit_read(Priority::from_seed(0), Duration::ZERO));
+        assert!(!backlog.admit_read(Priority::from_seed(0), HOME_UPLINK_RATE, Duration::ZERO));
         (reader_count..40)
             .for_each(|index| backlog.remove_bytes(Some(create_reader(index)), 250_000));
         (0..1000)
-            .filter(|seed| backlog.admit_read(Priority::from_seed(*seed), STEP))
+            .filter(|seed| backlog.admit_read(Priority::from_seed(*seed), HOME_UPLINK_RATE, STEP))
             .collect::<Vec<_>>()
     });
     assert!((250..350).contains(&fuller.len()), "{}", fuller.len());

@@ -20,7 +20,7 @@ pub use work_queues::{WorkPermit, WorkQueues};
 
 use std::{sync::Arc, time::Duration};
 
-use dorado_core::{Incarnation, Key, timing::Timing};
+use dorado_core::{Incarnation, Key, overload::RefusalHistory, timing::Timing};
 use dorado_net::KeyId;
 use dorado_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
@@ -59,6 +59,7 @@ pub struct Coordinator {
     admission_gate: Mutex<AdmissionGate>,
     write_queue: Mutex<WriteQueue>,
     pub work_queues: Arc<WorkQueues>,
+    write_refusals: Mutex<RefusalHistory>,
     first_rounds: FirstRounds,
     quota_leases: QuotaLeases,
     read_statistics: ReadStatistics,
@@ -83,6 +84,7 @@ impl Coordinator {
             proof_times: Mutex::new(RecentMap::new(PROOF_CAPACITY)),
             admission_gate: Mutex::default(),
             write_queue: Mutex::default(),
+            write_refusals: Mutex::default(),
             first_rounds: FirstRounds::default(),
             quota_leases: QuotaLeases::default(),
             read_statistics: ReadStatistics::default(),

@@ -65,9 +65,7 @@ impl Holder {
             | Request::Peer(
                 PeerRequest::FetchSegments(FetchSegments(_, priority))
                 | PeerRequest::FetchCachedFragments(FetchCachedFragments { priority, .. }),
-            ) => (self.check_lag(*priority)
-                && self.backlog.lock().admit_read(*priority, self.runtime.now()))
-            .then_some(read),
+            ) => (self.check_lag(*priority) && self.check_read_backlog(*priority)).then_some(read),
             // These complete a page that was admitted, and a refusal would make its keys missing.
             Request::Peer(
                 PeerRequest::FetchFragments(FetchFragments(_, true))
@@ -77,6 +75,11 @@ impl Holder {
             _ => Some(AdmittedRequest::default()),
         };
         admitted.ok_or(Refusal::Overloaded)
+    }
+
+    fn check_read_backlog(&self, priority: Priority) -> bool {
+        let uplink_rate = self.ring.get_uplink_rate().or(self.config.upload_bytes_per_second);
+        self.backlog.lock().admit_read(priority, uplink_rate, self.runtime.now())
     }
 
     /// Returns false if a request with `priority` is refused because this process lags.

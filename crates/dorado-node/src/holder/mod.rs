@@ -96,11 +96,7 @@ pub struct Holder {
 
 impl Holder {
     pub fn new(ring: Arc<Ring>, regions: Arc<RegionStore>) -> Holder {
-        let NodeConfig { memory_limit_bytes, upload_bytes_per_second, .. } = *ring.config;
-        let backlog = HolderBacklog::new(
-            memory_limit_bytes / BACKLOG_MEMORY_DIVISOR,
-            upload_bytes_per_second,
-        );
+        let backlog = HolderBacklog::new(ring.config.memory_limit_bytes / BACKLOG_MEMORY_DIVISOR);
         Holder {
             backlog: Arc::new(backlog.into()),
             regions,

@@ -202,3 +202,30 @@ fn put_that_holders_refuse_has_no_effect_and_a_batch_waits_for_them() {
         assert!(records.iter().map(|record| &record.key).eq(&acknowledged_keys));
     });
 }
+
+#[test]
+fn coordinator_sends_few_of_the_puts_that_holders_would_refuse() {
+    const PUT_COUNT: usize = 200;
+    let options = ClusterOptions {
+        // A holder without memory refuses every write of another peer.
+        configure_node: Arc::new(|config| config.memory_limit_bytes = 0),
+        ..ClusterOptions::default()
+    };
+    run_script(options, async |cluster| {
+        cluster.start_network(14).await.unwrap();
+        wait_until_stable(cluster).await;
+        let requests = record_requests(cluster, |message, request| {
+            let is_store = matches!(request, Request::Range(_, RangeRequest::StoreFragments(_)));
+            (is_store && message.target == 1).then_some(())
+        });
+        for _ in 0..PUT_COUNT {
+            let result = cluster.write(0, build_put(cluster, KEY)).await;
+            assert!(
+                matches!(result, Err(ClientError::Request(RequestError::Overloaded(_)))),
+                "{result:?}"
+            );
+        }
+        let request_count = requests.lock().len();
+        assert!((1..PUT_COUNT / 4).contains(&request_count), "{request_count}");
+    });
+}

@@ -284,7 +284,7 @@ impl Coordinator {
     ) -> (Step, Group, GroupOperation) {
         route.rectangle = span_keys(&group);
         let write_ids = Vec::from_iter(group.iter().map(|write| write.proposer.get_write_id()));
-        let outcome = self.write_group(&route, &mut group, authority, &operation).await;
+        let outcome = self.write_unless_refused(&route, &mut group, authority, &operation).await;
         for (write, write_id) in group.iter_mut().zip(write_ids) {
             write.has_new_id = write.proposer.get_write_id() != write_id;
             write.retry_count += 1;

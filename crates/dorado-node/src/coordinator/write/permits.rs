@@ -8,13 +8,15 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use dorado_core::{
     overload::{WorkClass, WorkRequest},
-    quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
+    quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT, STORE_QUORUM},
 };
 
-use super::WriteResult;
+use super::{Group, WriteResult, store_round::Interruption};
 use crate::{
     RequestError, WriteRequest,
     coordinator::{Coordinator, WorkPermit, credentials::Authority},
+    ring::Route,
+    rpc::{BlockingReason, Operation},
 };
 
 /// What the rows of one write in both rounds cost, besides its key and its fragments.
@@ -35,6 +37,28 @@ impl Coordinator {
         let class = WorkClass::for_write(cost_bytes);
         let request = WorkRequest { class, cost_bytes, timeout: Some(timeout) };
         Ok(self.work_queues.admit_request(request).await?)
+    }
+
+    /// Runs [`Coordinator::write_group`], unless the holders have just refused a higher priority.
+    pub(super) async fn write_unless_refused(
+        self: &Arc<Self>,
+        route: &Route,
+        group: &mut Group,
+        authority: &Authority,
+        operation: &Operation,
+    ) -> Result<usize, Interruption> {
+        let (range, priority) = (route.descriptor.get_id(), operation.priority);
+        if group[0].retry_count == 0
+            && self.write_refusals.lock().predict_refusal(&range, priority, self.runtime.now())
+        {
+            let holder_count = SLOT_COUNT - STORE_QUORUM + 1;
+            return Err(Interruption::Overloaded(BlockingReason::Overload { holder_count }));
+        }
+        let outcome = self.write_group(route, group, authority, operation).await;
+        if let Err(Interruption::Overloaded(_)) = outcome {
+            self.write_refusals.lock().handle_refusal(range, priority, self.runtime.now());
+        }
+        outcome
     }
 
     /// Puts or deletes one key for a client.
