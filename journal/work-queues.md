@@ -34,3 +34,33 @@ to main. Every figure is one run of a development build on a shared machine, so 
   Hot holders answered no status request for 4 s, 7,400 of 11,272 writes ended with an unknown outcome or unsent, and the last reply came 45 s
   after the load. Nothing in a process counts what waits in its socket buffers, so a holder now measures how late its timers fire. With that, 5 writes
   timed out, and the last reply came 4 s after the load.
+- **Refusals are cheap.** In that run, a refusal by the holders cost 14 calls and the discard of the fragments that others had stored, and
+  100 writes and 7 scans succeeded each second. With the coordinator refusing what the holders have just refused, it was 131 and 12. The capacity is about
+  140 and 23. A peer scans too rarely to learn the same for reads, so their refusal still wastes the pages of the holders that admit them.
+- **A second request to a holder may be refused like the first.** In 1 of 20 seeds, a scan had 10 answers, needed one of them again, and
+  timed out. Such a request now has the highest priority.
+- **The first unsent key tells whether a read belongs to the first page.** A scan forgot that key once it had asked for the ends of its pages, so a
+  later page could be refused. Its consumer no longer watched for a refusal, and the scan never ended. One of 3,500 scans hung in a CPU overload.
+  That run has no trace, so this cause is inferred from the code.
+
+## Results
+
+16 peers, with `dorado-bench overload --stations 6 --concurrency 64`. `home` has `--routers none --home-links`, and `loopback` 5 cores. The closed loop
+is not the peak: on home links, the caches need a higher load before holders refer to them. Goodput counts the successes within 4 s.
+
+| Load | Closed loop, per second | Successes at 3 and 10 times | Goodput | Refusal p99, s | p99 5 s later, s |
+| --- | --- | --- | --- | --- | --- |
+| `home`, scans of 2 MB | 21, 52 | 61, 44 | 59, 29 | None refused, 4.8 | 0.8, 6.4 |
+| `home`, puts of 100 KB | 60, 61 | 130, 114 | 125, 114 | 4.8, 0.4 | 0.5, some refused |
+| `loopback`, scans of 2 MB | 278, 274 | 191, 183 | 184, 172 | 0.5, 0.2 | 0.08, 0.13 |
+| `loopback`, batches of 1 MB | 67, 71 | 25, 54 | 14, 53 | 3.7, 1.0 | 0.8, 0.4 |
+| `loopback`, puts of 250 B, an earlier build | 1,135, 1,141 | Not recorded | 3,009, 3,437 | 0.5, 0.7 | 0.15, 0.08 |
+
+Every failure was a refusal, the median refusal took at most 121 ms, and no peer exceeded 83 MB.
+
+## Open
+
+- The goal of 80% of the peak holds for puts, and not for scans or batches. Batches wait for back-pressure, whose rate varies with the spares.
+- The first refusals of an overload take up to the timeout, because a burst is queued until the rate shows that it is too long.
+- Admitted scans on overloaded home links have a p99 of 18 s. The suspect is a few caches that get most referrals.
+- A holder that is silent for the failure timeout still counts as failed, even if only its CPU is starved. Its refusals normally keep its lag far below that.

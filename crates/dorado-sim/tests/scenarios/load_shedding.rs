@@ -206,9 +206,13 @@ fn put_that_holders_refuse_has_no_effect_and_a_batch_waits_for_them() {
 #[test]
 fn coordinator_sends_few_of_the_puts_that_holders_would_refuse() {
     const PUT_COUNT: usize = 200;
+    // A holder without memory refuses every write of another peer.
+    let memory_limit_bytes = Arc::new(Mutex::new(0));
+    let configured_bytes = memory_limit_bytes.clone();
     let options = ClusterOptions {
-        // A holder without memory refuses every write of another peer.
-        configure_node: Arc::new(|config| config.memory_limit_bytes = 0),
+        configure_node: Arc::new(move |config| {
+            config.memory_limit_bytes = *configured_bytes.lock()
+        }),
         ..ClusterOptions::default()
     };
     run_script(options, async |cluster| {
@@ -227,5 +231,34 @@ fn coordinator_sends_few_of_the_puts_that_holders_would_refuse() {
         }
         let request_count = requests.lock().len();
         assert!((1..PUT_COUNT / 4).contains(&request_count), "{request_count}");
+        *memory_limit_bytes.lock() = dorado_node::DEFAULT_MEMORY_LIMIT_BYTES;
+        restart_peers(cluster, &Vec::from_iter(0..14));
+    });
+}
+
+#[test]
+fn holders_can_refuse_only_the_first_page_of_a_scan() {
+    run_script(build_options(1000), async |cluster| {
+        cluster.start_network(14).await.unwrap();
+        // The ends of the last two pages are listed while the first of them is read.
+        put_values(cluster, 0, 20, 100).await;
+        wait_until_stable(cluster).await;
+        let reads = record_requests(cluster, |_, request| match request {
+            Request::Range(_, RangeRequest::ReadPage(read)) => {
+                Some((read.query.interval.start.clone(), read.priority.is_refusable()))
+            }
+            _ => None,
+        });
+        let (records, _) = cluster.scan_keys(0, KeyInterval::default()).await.unwrap();
+        assert_eq!(records.len(), 20);
+        let mut refusable_starts = Vec::from_iter(
+            reads
+                .lock()
+                .iter()
+                .filter(|(_, is_refusable)| *is_refusable)
+                .map(|(start, _)| start.clone()),
+        );
+        refusable_starts.dedup();
+        assert_eq!(refusable_starts, [Key::default()]);
     });
 }

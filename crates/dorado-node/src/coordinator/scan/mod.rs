@@ -291,7 +291,7 @@ impl Scan {
             if let Some(ends) = ends {
                 page_ends = Some(future::pending().boxed());
                 let parts =
-                    remainder.take().map(|unread| divide_interval(unread, &ends, direction));
+                    remainder.clone().map(|unread| divide_interval(unread, &ends, direction));
                 if let Some(parts) = parts.filter(|parts| parts.len() > 1) {
                     drop((permit, merge));
                     // The parts wait for the same holders.
@@ -433,6 +433,10 @@ impl Scan {
         let page = self.coordinator.read_charged_page(&request, account, Some(permit)).await;
         if let Some(page) = &page {
             if page.is_refused {
+                debug_assert!(
+                    self.unconsumed.borrow().eq(&self.request.interval),
+                    "a scan is refused after its first page"
+                );
                 drop(self.admission.refusal.set(page.missing[0].reason.clone()));
                 // The consumer ends the scan, which cancels this task.
                 future::pending::<()>().await;
