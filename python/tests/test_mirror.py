@@ -102,8 +102,9 @@ def test_mirror_keeps_rows_that_a_loss_may_have_changed(
     for key in [*KEYS, format_key("a", START + 600)]:
         client.put(key, VALUE)
     run_mirror(private_cluster, directory)
-    # A loss that has changed no row does not stop later deletes.
+    # Only the values show that a loss will delete no row. It then does not stop later deletes.
     close_loss(private_cluster, 9)
+    assert run_mirror(private_cluster, directory) == {"fetched": 4}
     assert run_mirror(private_cluster, directory) == {}
     client.delete(format_key("a", START + 600))
     assert run_mirror(private_cluster, directory)["removed"] == 1

@@ -77,9 +77,10 @@ impl Chunks {
         self.0.values_mut().for_each(|chunk| (chunk.digest, chunk.is_protected) = (None, true));
     }
 
-    /// Records that `losses` have not changed the chunk at `start`.
-    pub fn acknowledge_losses(&mut self, start: &str, losses: &[ClosedLoss]) {
-        self.0.get_mut(start).expect("the chunk was listed").known_losses = list_times(losses);
+    /// Returns true if the rows of the chunk at `start` have been compared with each of `losses`. An equal
+    /// digest is no such comparison: a loss is recorded before its unavailable keys are deleted.
+    pub fn knows_losses(&self, start: &str, losses: &[ClosedLoss]) -> bool {
+        list_times(losses).is_subset(&self.0[start].known_losses)
     }
 
     pub fn start_merge<'a>(

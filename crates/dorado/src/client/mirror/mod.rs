@@ -154,10 +154,12 @@ impl Mirror {
             .await?;
         let mut changed: Vec<(String, Option<String>)> = Vec::new();
         for (start, end, closed_losses) in comparisons {
-            match (closed_losses, changed.last_mut()) {
-                (Some(losses), _) => self.state.chunks.acknowledge_losses(&start, &losses),
-                (None, Some((_, last_end))) if last_end.as_ref() == Some(&start) => *last_end = end,
-                (None, _) => changed.push((start, end)),
+            if closed_losses.is_some_and(|losses| self.state.chunks.knows_losses(&start, &losses)) {
+                continue;
+            }
+            match changed.last_mut() {
+                Some((_, last_end)) if last_end.as_ref() == Some(&start) => *last_end = end,
+                _ => changed.push((start, end)),
             }
         }
         let mut fetched_chunks = pin!(fetch_chunks(client, changed, network));
