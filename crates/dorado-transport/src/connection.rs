@@ -103,6 +103,7 @@ pub(crate) struct Status {
     /// The queued bytes that each class has credit for.
     pub sendable_bytes: PerClass<usize>,
     pub has_outgoing_calls: bool,
+    pub has_outgoing_foreground_calls: bool,
     pub has_incoming_calls: bool,
     /// `None` before the first answer.
     pub round_trip: Option<Duration>,
@@ -434,6 +435,9 @@ impl Connection {
             phase: state.phase,
             sendable_bytes: state.outbox.get_sendable_bytes(),
             has_outgoing_calls: !state.calls.is_empty(),
+            has_outgoing_foreground_calls: state.outgoing_call_counts
+                [TrafficClass::Foreground.get_priority_index()]
+                > 0,
             has_incoming_calls: state.incoming_call_counts != PerClass::default(),
             round_trip: state.min_round_trip,
         }
@@ -465,6 +469,10 @@ impl Connection {
         state.move_datagrams_to_outbox();
         let has_backlog = state.outbox.get_sendable_bytes() != PerClass::default();
         (batch, has_backlog)
+    }
+
+    pub fn take_backlog_report(&self) -> Option<Header> {
+        self.state.lock().outbox.take_backlog_report()
     }
 
     /// Returns the highest class among the outstanding calls of this end.

@@ -27,12 +27,11 @@ use crate::{
 /// The credit of each class on a new connection, and its smallest window. The receiver restores a
 /// window after use, so that messages within it need no extra round trip.
 pub(crate) const INITIAL_CREDIT_BYTES: isize = 16 << 10;
-/// The foreground window, as time at the downlink's rate. The holders of a read send theirs at once,
+/// The foreground window, as time at the downlink's rate. The 10 to 28 sources of a read send theirs at once,
 /// which together fill the link until the first grants take effect.
-const FOREGROUND_WINDOW_SECONDS: f64 = 0.01;
-/// The foreground window, as time at the download limit, within one machine and on a connection that
-/// carries relayed messages, whose lengths are not visible here. Also that of a relayed connection,
-/// as time at the downlink's rate, because its round trip is twice as long.
+const FOREGROUND_WINDOW_SECONDS: f64 = 0.007;
+/// The same on a relayed connection, whose round trip is twice as long. It is time at the limit within
+/// one machine, and on a connection that carries relayed messages, whose lengths it cannot see.
 const WIDE_WINDOW_SECONDS: f64 = 0.02;
 /// The round trip of a connection before its first answer.
 const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(80);
@@ -48,6 +47,16 @@ const MAX_CREDIT_SECONDS: f64 = 0.125;
 /// The credit that a receiver without a limit maintains.
 const UNLIMITED_CREDIT_BYTES: isize = 32 << 20;
 
+/// What the foreground credit of a connection depends on, apart from its input.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PathState {
+    /// `None` before the first answer.
+    pub round_trip: Option<Duration>,
+    pub is_relayed: bool,
+    /// This end has an outstanding foreground call.
+    pub is_response_expected: bool,
+}
+
 pub(crate) struct CreditIssuer {
     limit_bytes_per_second: Option<f64>,
     /// `None` within one machine, and without a download limit.
@@ -58,6 +67,10 @@ pub(crate) struct CreditIssuer {
     /// That growth, until it is sent.
     unannounced_bytes: isize,
     has_bulk_datagrams: bool,
+    /// The foreground bytes of the sender's last `Backlog` frame, less those received since.
+    backlog_bytes: usize,
+    /// The recent foreground frames belong to a long message: 2 before its end, and 1 right after.
+    long_frame_count: u8,
     /// While long foreground messages are arriving, the bytes since they started.
     transfer: Option<(SenderGuard, usize)>,
     /// The most credit for their rest, beyond the window.
@@ -80,6 +93,8 @@ impl CreditIssuer {
             peak_window_bytes: INITIAL_CREDIT_BYTES,
             unannounced_bytes: 0,
             has_bulk_datagrams: false,
+            backlog_bytes: 0,
+            long_frame_count: 0,
             transfer: None,
             max_transfer_bytes: 0,
             outstanding_bytes: [INITIAL_CREDIT_BYTES; CLASS_COUNT],
@@ -99,9 +114,29 @@ impl CreditIssuer {
         self.is_active[index] = true;
         self.has_bulk_datagrams |=
             header.kind.is_datagram() && header.get_frame_bytes() >= MIN_BULK_DATAGRAM_BYTES;
-        if let Some((_, received_bytes)) = &mut self.transfer {
-            *received_bytes += header.get_frame_bytes();
+        if header.class == TrafficClass::Foreground {
+            self.backlog_bytes = self.backlog_bytes.saturating_sub(header.get_frame_bytes());
+            self.long_frame_count = if header.remaining_bytes > 0 && !header.kind.is_datagram() {
+                2
+            } else {
+                self.long_frame_count.saturating_sub(1)
+            };
+            if let Some((_, received_bytes)) = &mut self.transfer {
+                *received_bytes += header.get_frame_bytes();
+            }
         }
+    }
+
+    /// Applies the sender's `Backlog` frame.
+    pub fn record_backlog(&mut self, byte_count: u32) {
+        self.backlog_bytes = byte_count as usize;
+        self.is_active[TrafficClass::Foreground.get_priority_index()] = true;
+    }
+
+    /// Returns the bytes of `class` that the sender is known to have queued.
+    fn count_missing_bytes(&self, decoder: &Decoder, class: TrafficClass) -> usize {
+        let backlog_bytes = if class == TrafficClass::Foreground { self.backlog_bytes } else { 0 };
+        decoder.get_missing_bytes(class).max(backlog_bytes)
     }
 
     /// Records bytes that the connection has received from the link.
@@ -110,12 +145,8 @@ impl CreditIssuer {
     }
 
     /// Adapts the foreground credit to the downlink's rate and to the number of its senders.
-    pub fn update_foreground_window(
-        &mut self,
-        decoder: &Decoder,
-        round_trip: Option<Duration>,
-        is_relayed: bool,
-    ) {
+    pub fn update_foreground_window(&mut self, decoder: &Decoder, path: PathState) {
+        let PathState { round_trip, is_relayed, is_response_expected } = path;
         let limit = self.limit_bytes_per_second.unwrap_or(f64::INFINITY);
         // Every connection through NATs starts relayed, and most are punched before their first answer.
         let is_relayed = is_relayed && round_trip.is_some();
@@ -136,7 +167,8 @@ impl CreditIssuer {
             self.outstanding_bytes[index] += growth_bytes;
         }
         // The relays pace relayed senders, whose rate therefore says little about the downlink.
-        let is_long = decoder.get_missing_bytes(TrafficClass::Foreground) > CHUNK_BYTES;
+        let is_long = self.count_missing_bytes(decoder, TrafficClass::Foreground) > CHUNK_BYTES
+            || is_response_expected && self.long_frame_count > 0;
         let Some(downlink) = self.downlink.as_ref().filter(|_| is_long && !is_relayed) else {
             self.transfer = None;
             return;
@@ -185,7 +217,7 @@ impl CreditIssuer {
         }
     }
 
-    /// Returns the bytes that `throttle` grants now, towards the rest of the started messages.
+    /// Returns the bytes that `throttle` grants now, towards the sender's queued messages.
     fn buy_credit(
         &mut self,
         context: &mut Context,
@@ -195,7 +227,7 @@ impl CreditIssuer {
         decoder: &Decoder,
     ) -> isize {
         let index = class.get_priority_index();
-        let missing_bytes = decoder.get_missing_bytes(class);
+        let missing_bytes = self.count_missing_bytes(decoder, class);
         let max_bytes = match class {
             TrafficClass::Foreground if self.transfer.is_some() => self.max_transfer_bytes,
             _ => (bytes_per_second * MAX_CREDIT_SECONDS) as usize,
@@ -232,6 +264,7 @@ mod tests {
     use std::task::Waker;
 
     use super::*;
+    use crate::outbox::{Message, Outbox, TotalLimits};
 
     const LIMIT: u64 = 12_500_000;
     const PAGE_BYTES: usize = 200_000;
@@ -259,9 +292,16 @@ mod tests {
         fn collect_grants(&mut self) {
             let (throttle, mut signals) = (Throttle { pacer: None, limit: None }, Vec::new());
             let context = &mut Context::from_waker(Waker::noop());
-            self.issuer.update_foreground_window(&self.decoder, None, false);
+            self.issuer.update_foreground_window(&self.decoder, PathState::default());
             self.issuer.poll_grants(context, &throttle, &self.decoder, &mut signals);
             self.granted_bytes += signals.iter().map(|grant| grant.call_id as usize).sum::<usize>();
+        }
+
+        fn receive_frame(&mut self, header: Header) {
+            let frame = [&header.encode()[..], &vec![0; header.chunk_bytes.into()]].concat();
+            self.decoder.decode_frame(&mut &frame[..]).unwrap();
+            self.issuer.record_frame(header);
+            self.collect_grants();
         }
 
         /// Receives one chunk, if the sender has credit. Returns the bytes that may be in flight.
@@ -276,10 +316,7 @@ mod tests {
                     remaining_bytes: (PAGE_BYTES - self.sent_bytes) as u32,
                     ..Header::new_signal(FrameKind::Response)
                 };
-                let frame = [&header.encode()[..], &vec![0; chunk_bytes]].concat();
-                self.decoder.decode_frame(&mut &frame[..]).unwrap();
-                self.issuer.record_frame(header);
-                self.collect_grants();
+                self.receive_frame(header);
             }
             get_credit(self)
         }
@@ -295,6 +332,34 @@ mod tests {
             assert!(flight_bytes < 437_500, "{flight_bytes}");
         }
         assert!(transfers.iter().all(|transfer| transfer.sent_bytes == PAGE_BYTES));
+    }
+
+    #[tokio::test]
+    async fn messages_behind_the_first_get_credit_from_a_backlog_report() {
+        let (kind, class) = (FrameKind::Response, TrafficClass::Foreground);
+        let mut outbox = Outbox::new(Default::default(), TotalLimits::new(None));
+        let mut transfer = PageTransfer::new(&Downlink::new(LIMIT));
+        for call_id in 0..10 {
+            let payload = vec![0; 10_000].into();
+            outbox.push_message(Message { kind, class, call_id, payload, progress: None });
+        }
+        let (mut round_count, mut added_bytes) = (0, INITIAL_CREDIT_BYTES as usize);
+        while !outbox.is_empty() {
+            let mut batch = Vec::new();
+            outbox.add_credit(class, (transfer.granted_bytes - added_bytes) as u32);
+            (round_count, added_bytes) = (round_count + 1, transfer.granted_bytes);
+            outbox.pop_batch([usize::MAX; CLASS_COUNT], usize::MAX, &mut batch);
+            for chunk in batch {
+                transfer.receive_frame(chunk.header);
+            }
+            if let Some(report) = outbox.take_backlog_report() {
+                transfer.issuer.record_backlog(report.call_id);
+                transfer.collect_grants();
+            }
+        }
+        // The window alone takes 5 round trips.
+        assert!(round_count <= 4, "{round_count}");
+        assert_eq!((outbox.take_backlog_report(), transfer.issuer.backlog_bytes), (None, 0));
     }
 
     #[tokio::test]

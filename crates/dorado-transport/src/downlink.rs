@@ -74,6 +74,7 @@ impl ArrivalMeter {
         let rate = self.samples.into_iter().fold(self.limit, f64::min);
         let decay = if sender_count >= MIN_SENDER_COUNT && rate > 0.0 { DECAY } else { 1.0 };
         self.estimate = rate.max(decay * self.estimate);
+        tracing::trace!(self.estimate, rate, sender_count, "sampled the downlink");
     }
 }
 

@@ -19,6 +19,7 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::{
     connection::{Connection, Phase, Status},
+    credit::PathState,
     frame::{FrameKind, Header},
     limiter::{RateLimiter, Ticket},
     liveness::{Liveness, TickAction, get_next_tick},
@@ -365,14 +366,21 @@ impl Driver {
     /// Appends the signals that are due. They do not wait for the upload limit, so that a throttled
     /// peer is never silent.
     fn append_signals(&mut self, context: &mut Context, status: &Status, batch: &mut Vec<Chunk>) {
-        let is_relayed = self.receiver.is_relayed;
+        let path = PathState {
+            round_trip: status.round_trip,
+            is_relayed: self.receiver.is_relayed,
+            is_response_expected: status.has_outgoing_foreground_calls,
+        };
         let Receiver { credit_issuer, decoder, delay_meter, .. } = &mut self.receiver;
         let mut signals = Vec::new();
-        credit_issuer.update_foreground_window(decoder, status.round_trip, is_relayed);
+        credit_issuer.update_foreground_window(decoder, path);
         credit_issuer.poll_grants(context, &self.limiters.download, decoder, &mut signals);
         if let Some(meter) = delay_meter {
             let has_background = batch.iter().any(|chunk| chunk.header.is_paced());
             meter.append_signals(has_background, &mut signals);
+        }
+        if delay_meter.is_some() {
+            signals.extend(self.receiver.connection.take_backlog_report());
         }
         if mem::take(&mut self.is_delivery_report_due) {
             signals.push(Header {

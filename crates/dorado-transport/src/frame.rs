@@ -49,6 +49,8 @@ pub enum FrameKind {
     Delivery = 14,
     /// Ends a request in place of its rest. The call has no answer.
     Withdrawal = 15,
+    /// The sender has `call_id` more bytes queued in the foreground class.
+    Backlog = 16,
 }
 
 impl FrameKind {
@@ -70,6 +72,7 @@ impl FrameKind {
             Forward,
             Delivery,
             Withdrawal,
+            Backlog,
         ]
         .into_iter()
         .find(|kind| *kind as u8 == code)

@@ -58,6 +58,8 @@ struct Waiter {
 
 struct Bucket {
     bytes_per_second: f64,
+    /// The fraction of `bytes_per_second` that is earned.
+    share: f64,
     balance_bytes: f64,
     /// What acknowledgements may still be charged.
     acknowledgement_bytes: f64,
@@ -100,6 +102,7 @@ impl RateLimiter {
     pub fn new(bytes_per_second: u64) -> Arc<RateLimiter> {
         let bucket = Mutex::new(Bucket {
             bytes_per_second: bytes_per_second as f64,
+            share: 1.0,
             balance_bytes: 0.0,
             acknowledgement_bytes: 0.0,
             refilled_at: Instant::now(),
@@ -116,6 +119,11 @@ impl RateLimiter {
 
     pub fn set_bytes_per_second(&self, bytes_per_second: f64) {
         self.lock_and_refill().bytes_per_second = bytes_per_second;
+    }
+
+    /// Grants only the fraction `share` of the rate, which stays as it is.
+    pub fn set_share(&self, share: f64) {
+        self.lock_and_refill().share = share;
     }
 
     pub fn is_class_waiting(&self, class: TrafficClass) -> bool {
@@ -193,7 +201,8 @@ impl RateLimiter {
     fn lock_and_refill(&self) -> MutexGuard<'_, Bucket> {
         let mut bucket = self.bucket.lock();
         let now = Instant::now();
-        let earned_bytes = (now - bucket.refilled_at).as_secs_f64() * bucket.bytes_per_second;
+        let earned_bytes =
+            (now - bucket.refilled_at).as_secs_f64() * bucket.bytes_per_second * bucket.share;
         bucket.balance_bytes =
             (bucket.balance_bytes + earned_bytes).min(bucket.bytes_per_second * BURST_SECONDS);
         bucket.acknowledgement_bytes = (bucket.acknowledgement_bytes + earned_bytes / 2.0)

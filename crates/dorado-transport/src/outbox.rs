@@ -256,6 +256,8 @@ pub(crate) struct Outbox {
     queues: PerClass<ClassQueue>,
     /// The frame bytes that the receiver still accepts. The last chunk may overdraw it.
     credit_bytes: PerClass<isize>,
+    /// The foreground bytes of the last `Backlog` frame, less those sent since.
+    reported_backlog_bytes: usize,
     selector: ClassSelector,
     total_queued_bytes: TotalQueuedBytes,
     total_limits: Arc<TotalLimits>,
@@ -268,7 +270,14 @@ impl Outbox {
             _ => INITIAL_CREDIT_BYTES,
         });
         let (queues, selector) = Default::default();
-        Outbox { queues, credit_bytes, selector, total_queued_bytes, total_limits }
+        Outbox {
+            queues,
+            credit_bytes,
+            reported_backlog_bytes: 0,
+            selector,
+            total_queued_bytes,
+            total_limits,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -400,6 +409,24 @@ impl Outbox {
         if foreground_bytes > 0 {
             self.total_limits.record_foreground_bytes(foreground_bytes);
         }
+        self.reported_backlog_bytes = self.reported_backlog_bytes.saturating_sub(foreground_bytes);
+    }
+
+    /// Returns a `Backlog` frame if the foreground messages need more credit than the receiver knows,
+    /// or less. It sees only the messages that have started.
+    pub fn take_backlog_report(&mut self) -> Option<Header> {
+        let index = TrafficClass::Foreground.get_priority_index();
+        let queued_bytes = self.queues[index].queued_bytes;
+        let is_due = match queued_bytes.checked_sub(self.reported_backlog_bytes) {
+            Some(growth_bytes) => {
+                growth_bytes >= CHUNK_BYTES && queued_bytes as isize > self.credit_bytes[index]
+            }
+            None => queued_bytes == 0 || self.reported_backlog_bytes - queued_bytes >= CHUNK_BYTES,
+        };
+        is_due.then(|| {
+            self.reported_backlog_bytes = queued_bytes;
+            Header { call_id: queued_bytes as u32, ..Header::new_signal(FrameKind::Backlog) }
+        })
     }
 
     /// Discards every message, and frees the queues.

@@ -110,6 +110,7 @@ impl Receiver {
                 self.connection.handle_answer(frame)?
             }
             FrameKind::Credit => self.connection.add_credit(header.class, header.call_id),
+            FrameKind::Backlog => self.credit_issuer.record_backlog(header.call_id),
             FrameKind::Cancel => self.connection.cancel_response(header.call_id),
             FrameKind::Timestamp => {
                 if let Some(meter) = &mut self.delay_meter {

@@ -36,7 +36,7 @@ use crate::{
     nat::{self, Nat},
     pacer::{DOWNLOAD_TARGET_MS, Pacers, UPLOAD_TARGET_MS},
     pool::Pool,
-    quic::DirectEndpoint,
+    quic::{DirectEndpoint, JumpStartFactory},
     silence::SilenceHistory,
     tls::{ConnectionError, Session},
     uplink::{Uplink, run_uplink_probes},
@@ -61,6 +61,7 @@ pub(crate) struct Shared {
     pub upload_pacers: Pacers,
     pub download_pacers: Pacers,
     pub nat: Nat,
+    pub congestion: Arc<JumpStartFactory>,
     /// `None` if QUIC is off, or its UDP port is taken.
     pub direct_endpoint: Option<DirectEndpoint>,
     /// Makes peers on loopback seem distant.
@@ -156,8 +157,9 @@ impl SocketTransport {
         })?;
         let local_address = listener.local_addr()?;
         let upload_limiter = options.upload_bytes_per_second.map(RateLimiter::new);
+        let congestion = JumpStartFactory::new(upload_limiter.clone());
         let bind_endpoint = || {
-            DirectEndpoint::bind(local_address, &credentials, upload_limiter.clone())
+            DirectEndpoint::bind(local_address, &credentials, congestion.clone())
                 .inspect_err(|error| {
                     tracing::warn!("cannot listen on UDP {local_address}, using only TCP: {error}")
                 })
@@ -181,6 +183,7 @@ impl SocketTransport {
             upload_pacers: Pacers::new(UPLOAD_TARGET_MS, options.upload_bytes_per_second),
             download_pacers: Pacers::new(DOWNLOAD_TARGET_MS, options.download_bytes_per_second),
             nat: Nat::new(local_address, options.advertised_address),
+            congestion,
             direct_endpoint,
             #[cfg(test)]
             tcp_dial_delay: Default::default(),

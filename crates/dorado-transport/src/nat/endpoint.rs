@@ -23,7 +23,7 @@ use super::{
     handshake::accept_connections,
     service::{EndpointKey, Nonce},
 };
-use crate::{quic::JumpStartFactory, tls::ConnectionError, transport::Shared};
+use crate::{tls::ConnectionError, transport::Shared};
 
 /// Its length differs from that of a nonce.
 const STREAM_PROTOCOL: &[u8] = b"dorado-stream/2";
@@ -76,11 +76,10 @@ impl QuicEndpoint {
     }
 
     async fn start(shared: &Arc<Shared>) -> io::Result<QuicEndpoint> {
-        let congestion = JumpStartFactory { upload_limiter: shared.upload_limiter.clone() };
         // `ack_frequency_config` must stay unset: noq 1.7 writes that frame without checking that the
         // packet has room, and panics. See `journal/dependency-audit.md`.
         let transport_config = QuicTransportConfig::builder()
-            .congestion_controller_factory(Arc::new(congestion))
+            .congestion_controller_factory(shared.congestion.clone())
             .max_concurrent_bidi_streams(1u32.into())
             .max_concurrent_uni_streams(0u32.into())
             .datagram_receive_buffer_size(None)

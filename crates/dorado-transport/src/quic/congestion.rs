@@ -18,6 +18,7 @@ use std::{
 use noq::congestion::{Controller, ControllerFactory, ControllerMetrics, CubicConfig};
 use noq_proto::RttEstimator;
 
+use super::link_share::LinkShare;
 use crate::limiter::RateLimiter;
 
 /// The rate of the first window without an upload limit: 5 Mbit/s.
@@ -44,9 +45,16 @@ const PACING_GAIN: f64 = 1.25;
 /// What CUBIC leaves of its window at a loss (RFC 9438, section 4.6).
 const CUBIC_BETA: f64 = 0.7;
 
-/// Builds the controller of each path.
+/// Builds the controllers of all paths of one peer.
 pub(crate) struct JumpStartFactory {
-    pub upload_limiter: Option<Arc<RateLimiter>>,
+    /// `None` without an upload limit.
+    uplink: Option<LinkShare>,
+}
+
+impl JumpStartFactory {
+    pub fn new(upload_limiter: Option<Arc<RateLimiter>>) -> Arc<JumpStartFactory> {
+        Arc::new(JumpStartFactory { uplink: upload_limiter.map(LinkShare::new) })
+    }
 }
 
 impl fmt::Debug for JumpStartFactory {
@@ -64,6 +72,7 @@ impl ControllerFactory for JumpStartFactory {
             first_window_bytes: 0,
             min_round_trip: None,
             queue_delay: Duration::ZERO,
+            acknowledged_bytes: 0,
             flight_bytes: 0,
             peak_flight_bytes: 0,
             congested_at: None,
@@ -97,7 +106,10 @@ struct JumpStart {
     mtu: u16,
     first_window_bytes: u64,
     min_round_trip: Option<Duration>,
+    /// What the last round trip took longer than the shortest.
     queue_delay: Duration,
+    /// The bytes of the acknowledgement that is being applied.
+    acknowledged_bytes: u64,
     flight_bytes: u64,
     /// The most bytes in flight since the last loss round, or since none were in flight.
     peak_flight_bytes: u64,
@@ -110,7 +122,7 @@ struct JumpStart {
 
 impl JumpStart {
     fn update_first_window(&mut self) {
-        let limiter = self.factory.upload_limiter.as_ref();
+        let limiter = self.factory.uplink.as_ref().map(|uplink| &uplink.limiter);
         let rate = limiter.map_or(DEFAULT_BYTES_PER_SECOND, |limit| limit.get_bytes_per_second());
         let seconds = self.min_round_trip.unwrap_or(DEFAULT_ROUND_TRIP).as_secs_f64();
         self.first_window_bytes = ((rate * seconds * FIRST_WINDOW_ROUND_TRIPS) as u64)
@@ -118,7 +130,9 @@ impl JumpStart {
     }
 
     fn record_round_trip(&mut self, now: Instant, round_trip: Duration) {
-        self.min_round_trip = Some(self.min_round_trip.map_or(round_trip, |t| t.min(round_trip)));
+        let min_round_trip = self.min_round_trip.map_or(round_trip, |time| time.min(round_trip));
+        (self.min_round_trip, self.queue_delay) =
+            (Some(min_round_trip), round_trip - min_round_trip);
         self.update_first_window();
         if self.congested_at.is_none() && self.cubic.window() < self.first_window_bytes {
             self.cubic = build_cubic(self.first_window_bytes, now, self.mtu);
@@ -156,13 +170,17 @@ impl Controller for JumpStart {
         is_app_limited: bool,
         round_trip: &RttEstimator,
     ) {
-        self.queue_delay = round_trip.get().saturating_sub(round_trip.min());
+        self.acknowledged_bytes += byte_count;
         self.record_round_trip(now, now - sent);
         let is_unused = is_app_limited || 2 * self.peak_flight_bytes < self.window();
         self.cubic.on_ack(now, sent, byte_count, packet_number, is_unused, round_trip);
     }
 
-    fn on_end_acks(&mut self, _: Instant, flight_bytes: u64, _: bool, _: Option<u64>) {
+    fn on_end_acks(&mut self, now: Instant, flight_bytes: u64, _: bool, _: Option<u64>) {
+        if let Some(uplink) = self.factory.uplink.as_ref().filter(|_| self.acknowledged_bytes > 0) {
+            let byte_count = std::mem::take(&mut self.acknowledged_bytes);
+            uplink.record_acknowledgement(byte_count, self.queue_delay, now);
+        }
         self.flight_bytes = flight_bytes;
     }
 
@@ -175,6 +193,7 @@ impl Controller for JumpStart {
         lost_bytes: u64,
         packet_number: u64,
     ) {
+        self.factory.uplink.iter().for_each(|uplink| uplink.record_loss(lost_bytes));
         let window_bytes = self.window();
         self.loss_round.take_if(|round| sent > round.started_at);
         let round = self.loss_round.get_or_insert_with(|| {
@@ -186,8 +205,7 @@ impl Controller for JumpStart {
         self.flight_bytes = self.flight_bytes.saturating_sub(lost_bytes);
         let is_heavy = round.lost_bytes > (MIN_LOST_PACKET_COUNT - 1) * u64::from(self.mtu)
             && round.lost_bytes >= round.flight_bytes / LOSS_DIVISOR;
-        let has_queue =
-            self.queue_delay >= MIN_QUEUE_DELAY && self.factory.upload_limiter.is_none();
+        let has_queue = self.queue_delay >= MIN_QUEUE_DELAY && self.factory.uplink.is_none();
         if is_persistent || is_ecn || is_heavy || has_queue {
             let carried_bytes = round.flight_bytes.saturating_sub(round.lost_bytes);
             let full_bytes = round.flight_bytes.min((carried_bytes as f64 / CUBIC_BETA) as u64);
@@ -252,7 +270,7 @@ mod tests {
 
     /// Returns a controller that has sent `packet_count` packets after its handshake.
     fn send_first_flight(limit: Option<u64>, packet_count: u64, now: Instant) -> JumpStart {
-        let factory = Arc::new(JumpStartFactory { upload_limiter: limit.map(RateLimiter::new) });
+        let factory = JumpStartFactory::new(limit.map(RateLimiter::new));
         let mut controller: JumpStart =
             *factory.build(now, PACKET_BYTES).into_any().downcast().unwrap();
         controller.record_round_trip(now, ROUND_TRIP);

@@ -7,6 +7,7 @@
 //! of the CPU time. See `journal/transport-tcp-or-quic.md`.
 
 mod congestion;
+mod link_share;
 mod send_backlog;
 mod stream;
 
@@ -18,7 +19,6 @@ use std::{
     time::Duration,
 };
 
-use dorado_net::Reachability;
 use noq::{
     ClientConfig, Connection, Endpoint, EndpointConfig, Incoming, ServerConfig, TransportConfig,
     crypto::rustls::{QuicClientConfig, QuicServerConfig},
@@ -36,7 +36,6 @@ pub(crate) use self::{
 };
 use crate::{
     Credentials,
-    limiter::RateLimiter,
     listener::{HandshakeSlot, run_accepted_session},
     liveness::apply_timeout,
     tls::{ConnectionError, Session},
@@ -64,10 +63,10 @@ const SOCKET_BUFFER_BYTES: usize = 2 << 20;
 /// The UDP socket on the port of the TCP listener. Dropping it closes its connections.
 pub(crate) struct DirectEndpoint(Endpoint);
 
-fn build_transport_config(upload_limiter: Option<Arc<RateLimiter>>) -> Arc<TransportConfig> {
+fn build_transport_config(congestion: Arc<JumpStartFactory>) -> Arc<TransportConfig> {
     let mut config = TransportConfig::default();
     config
-        .congestion_controller_factory(Arc::new(JumpStartFactory { upload_limiter }))
+        .congestion_controller_factory(congestion)
         .max_concurrent_bidi_streams(1u32.into())
         .max_concurrent_uni_streams(0u32.into())
         .datagram_receive_buffer_size(None)
@@ -94,11 +93,11 @@ impl DirectEndpoint {
     pub fn bind(
         address: SocketAddr,
         credentials: &Credentials,
-        upload_limiter: Option<Arc<RateLimiter>>,
+        congestion: Arc<JumpStartFactory>,
     ) -> io::Result<DirectEndpoint> {
         let socket = UdpSocket::bind(address)?;
         socket2::SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
-        let transport_config = build_transport_config(upload_limiter);
+        let transport_config = build_transport_config(congestion);
 
         let mut tls = rustls::ServerConfig::clone(&credentials.server_config);
         tls.alpn_protocols = vec![PROTOCOL.to_vec()];
@@ -166,8 +165,6 @@ pub(crate) async fn dial_address(
         return std::future::pending().await;
     }
     let credentials = &shared.credentials;
-    // A peer that is still looking for its address keeps TCP, on which a stopped helper fails at once.
-    let has_address = shared.nat.get_own_address().reachability != Reachability::Unknown;
     let upload_limit = shared.options.upload_bytes_per_second;
     let is_link_slow = upload_limit.is_some_and(|limit| limit <= MAX_UPLOAD_BYTES_PER_SECOND);
     let is_local = address.ip().is_loopback();
@@ -175,7 +172,7 @@ pub(crate) async fn dial_address(
     let tcp_delay = *shared.tcp_dial_delay.lock();
     #[cfg(test)]
     let is_local = is_local && tcp_delay.is_zero();
-    let is_quic_preferred = has_address && is_link_slow && !is_local;
+    let is_quic_preferred = is_link_slow && !is_local;
     let Some(endpoint) = shared.direct_endpoint.as_ref().filter(|_| is_quic_preferred) else {
         return Session::dial(address, credentials).await;
     };
