@@ -45,3 +45,25 @@ Each cell has the median and the worst run in ms, for a new reader and then afte
   slow start had hidden. It needs the shared credit.
 - The third read of a connection is too early to show CUBIC's decay, so this benchmark favours the old punched path.
 - Shared credit took back the gain of relayed readers. They now have a window twice as large, and no share.
+
+With that window, the symmetric reader took 1,218 and 1,362 ms when new, and 431 and 483 ms after the pause.
+
+With all UDP dropped, the same read took 0.76 to 1.16 s when new and 0.32 to 0.50 s later, with a cone NAT at one end or at both.
+
+## Sharing the uplink
+
+Connections that ignore random loss leave a competing flow nothing, and so did eleven CUBIC or BBR flows. `dorado-bench shared-link
+--tcp-direction upload` saturates 5 Mbit/s on 11 connections beside one Reno upload. Each cell has the peer's part of the link when
+alone, and Reno's part. They are single runs unless a range is given.
+
+| Design | The limiter has the link's rate | The limiter has 20 Mbit/s |
+| --- | --- | --- |
+| Before | Not measured | 97%, 1% |
+| The limiter slows to half while three quarters of all round trips have a queue | 93%, 48% | 93%, 3% |
+| The same, and heavy loss replaces the limiter's rate by the carried rate | 93%, 53% | 91%, 19% |
+| The same, slowing at once after that loss | 93%, 61 to 62% | 27 to 81%, 42 to 87% |
+
+The second design is in use. The last column is a peer that is saturated from its start, so that its probes of the uplink show nothing.
+The last two designs were for that case, and I removed them in the commit after the one that added them, because one run in three left the peer
+27% of an idle link. The likely cause is that the limiter's turn stayed at 8 ms of 20 Mbit/s, which is a queue of 32 ms by itself.
+The fix belongs in the uplink's estimate, which sets the turn too.

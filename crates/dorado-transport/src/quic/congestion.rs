@@ -193,7 +193,6 @@ impl Controller for JumpStart {
         lost_bytes: u64,
         packet_number: u64,
     ) {
-        self.factory.uplink.iter().for_each(|uplink| uplink.record_loss(lost_bytes));
         let window_bytes = self.window();
         self.loss_round.take_if(|round| sent > round.started_at);
         let round = self.loss_round.get_or_insert_with(|| {
