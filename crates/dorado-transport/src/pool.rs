@@ -491,11 +491,13 @@ impl Pool {
         })
     }
 
-    /// Drains the least recently used idle connections beyond the idle limit.
+    /// Drains the least recently used idle connections beyond the idle limit. A dial that waits for an
+    /// introduction counts already, so that there is room when its target connects.
     /// `new_id` is exempt, because its first request has not arrived yet.
     pub fn evict_excess_connections(&mut self, new_id: Option<u64>) {
-        let excess_count = (self.established_count - self.established_draining_count)
-            .saturating_sub(self.limits.idle_count);
+        let excess_count = (self.established_count - self.established_draining_count
+            + self.introductions.len())
+        .saturating_sub(self.limits.idle_count);
         self.drain_idle_connections(excess_count, |id, is_relaying| {
             Some(id) == new_id || is_relaying
         });

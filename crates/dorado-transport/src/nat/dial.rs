@@ -184,6 +184,9 @@ async fn request_introduction(
             }
         }
     };
+    // The other dials of the same read first put their calls on the connections to their relays.
+    tokio::task::yield_now().await;
+    shared.pool.lock().evict_excess_connections(None);
     let (session, reply) = tokio::select! {
         Ok(session) = &mut guard.2 => (Some(session), Ok(ConnectReply::Connected)),
         reply = reply => (None, reply),

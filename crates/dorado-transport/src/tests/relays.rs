@@ -1,5 +1,7 @@
 //! The choice of relays, and the paths through them.
 
+use futures::future::join_all;
+
 use super::*;
 
 async fn start_relay(upload_mbit: u64) -> TestPeer {
@@ -134,4 +136,27 @@ async fn idle_route_moves_to_the_relay_of_its_sender_if_that_of_its_receiver_is_
     let peer = receiver.destination.peer.unwrap();
     let find_relay = || crate::nat::find_announced_relay(sender.get_shared(), peer);
     wait_until("the route is announced", || find_relay() == own_relay.destination.peer).await;
+}
+
+/// Otherwise the targets are refused, and each refusal closes only one connection.
+#[tokio::test]
+async fn dials_that_wait_for_introductions_close_idle_connections_in_advance() {
+    let options = TransportOptions { max_connection_count: 16, ..create_options(LONG_TIMEOUT) };
+    let idle_count = options.get_connection_limits().idle_count;
+    let (caller, relay) = (TestPeer::start_with(options).await, TestPeer::start().await);
+    let proxy = Proxy::start(relay.destination).await;
+    let others = join_all((1..idle_count).map(|_| TestPeer::start())).await;
+    for destination in others.iter().map(|other| other.destination).chain([proxy.destination]) {
+        caller.assert_echo(destination).await;
+    }
+    assert_eq!(caller.get_connection_count(), idle_count as u64);
+    proxy.delay.send_replace(LONG_TIMEOUT);
+    let _calls = [1, 2, 3, 4].map(|byte| {
+        caller.send_request(
+            Destination { peer: Some(PeerId([byte; 16])), ..proxy.destination },
+            "echo",
+        )
+    });
+    let has_room = || caller.get_connection_count() == idle_count as u64 - 4;
+    wait_until("4 idle connections are closed", has_room).await;
 }
