@@ -127,6 +127,7 @@ pub(super) fn send_datagram(shared: &Arc<Shared>, target: PeerId, packets: Optio
     let announcement = route.take_announcement(own_relay_address);
     let (relay_address, preferred_relay, last_relay) =
         (route.relay_address, route.get_preferred_relay(), route.last_relay);
+    let initial_relay = route.get_initial_relay();
     let is_request_due = packets.is_some() && !route.has_recent_announcement();
     drop(routes);
     let submit = |connection: &Arc<Connection>, packet_bytes: u32, contents: &[u8]| {
@@ -139,6 +140,7 @@ pub(super) fn send_datagram(shared: &Arc<Shared>, target: PeerId, packets: Optio
         [relay_address, own_relay_address].map(|address| pool.find_listener(address?));
     // The last two serve when the target's relay is gone, as when it was this peer's too.
     let relays = [
+        initial_relay,
         own_relay.filter(|_| own_relay == preferred_relay),
         target_relay,
         Some(last_relay),

@@ -211,6 +211,7 @@ async fn request_introduction(
         ConnectReply::Busy => Err(ConnectionError::Busy),
         ConnectReply::Handshake { server_flight } => {
             let Some(handshake) = handshake else { return Ok(None) };
+            shared.pool.lock().record_relayed_packets(relay);
             shared.nat.routes.lock().record_relay(target, relay).restart(Some(address));
             let dial = async {
                 while !shared.pool.lock().finish_introduction(id) {

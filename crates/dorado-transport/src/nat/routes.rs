@@ -84,6 +84,12 @@ impl Route {
             .then_some(relay)
     }
 
+    /// Returns the relay of the introduction until an announcement arrives. It is the only one known
+    /// to reach the other peer, whose address may be that of an earlier process.
+    pub fn get_initial_relay(&self) -> Option<PeerId> {
+        self.received_announcement.is_none().then_some(self.last_relay)
+    }
+
     pub fn has_recent_announcement(&self) -> bool {
         self.received_announcement.is_some_and(|(_, time)| time.elapsed() < ANNOUNCEMENT_LIFETIME)
     }

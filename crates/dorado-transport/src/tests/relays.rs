@@ -160,3 +160,16 @@ async fn dials_that_wait_for_introductions_close_idle_connections_in_advance() {
     let has_room = || caller.get_connection_count() == idle_count as u64 - 4;
     wait_until("4 idle connections are closed", has_room).await;
 }
+
+#[tokio::test]
+async fn handshake_does_not_depend_on_the_relay_of_its_dialler() {
+    let (own_relay, other_relay) = (start_relay(20).await, start_relay(20).await);
+    let (caller, callee) = (TestPeer::start().await, start_client(&other_relay).await);
+    let proxy = Proxy::start(own_relay.destination).await;
+    crate::nat::start_registration(caller.get_shared(), proxy.destination);
+    wait_for_relay(&caller, &own_relay).await;
+    callee.assert_echo(own_relay.destination).await;
+    proxy.delay.send_replace(LONG_TIMEOUT);
+    let call = caller.assert_echo(get_contact(&callee));
+    tokio::time::timeout(Duration::from_secs(60), call).await.expect("the call ends");
+}
