@@ -27,3 +27,24 @@ endpoint now accepts only handshakes that this peer has asked for.
 One run of 35 peers in `field`, on a shared machine, so these are leads. A dial between two relayed peers took 168 to 174 ms
 at the median and 290 ms at p90, against 480 ms by calculation before. Most first calls ended after 350 ms.
 A hole was punched 330 ms after the dial at the median, so the first response of a new pair is relayed.
+
+## Dials that still took seconds
+
+Cold readers restart before each scan, and have a limit of 32 connections.
+
+- **A mistake in the new handshake.** Some dials took 1.2, 3.3 or 6.3 s, which are the sums of QUIC's first retransmission timeouts. All
+  those that were traced had started before their reader had a relay. The first packet now comes from the target, and it went through the relay of the
+  reader's earlier process. Such dials also held up to 9 of the 32 sockets when the scan began. A route now uses the relay of its introduction
+  until an announcement arrives.
+- **No room for the target.** A dial that waits for an introduction has no socket, so nothing was closed for it. A reachable reader at its limit then
+  refused the targets that it had asked to connect. Such dials now count against the idle limit at once.
+
+One pair of runs with 35 peers, before the first of these fixes, at a load average of about 230:
+
+| Introductions count against the idle limit | Dial to a cone NAT, p90: reachable reader, reader behind a cone NAT | Cold scan p50, maximum |
+| --- | --- | --- |
+| No | 1,442 ms, 1,356 ms | 1.04 s, 2.0 s |
+| Yes | 398 ms, 361 ms | 0.98 s, 1.6 s |
+
+With 70 peers, the same build had cold scans of 1.2 s at the median and 6.0 s at most. A scan there needs 14 holders and about 10 of their
+relays beside the routing links, so some dials wait 1 s for room.
