@@ -17,3 +17,9 @@ starts so by chance is always compressed. The receiver allocates the stated leng
 
 Peers without an upload limit do not compress, because on their links CPU time is the scarcer of the two. The simulator has its own
 transport, so its figures include no compression.
+
+## Measurement
+
+A lead, from one `field` run of `weather` with 21 peers for 20 s: pages, blocks and writes had about 78 MB before compression, and the
+foreground frames 31.6 MB. Its 52 scans took 0.49 s at the median and 0.92 s at most. No run without compression was made, so its gain in
+time is not known.

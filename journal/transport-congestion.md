@@ -64,6 +64,6 @@ alone, and Reno's part. They are single runs unless a range is given.
 | The same, slowing at once after that loss | 93%, 61 to 62% | 27 to 81%, 42 to 87% |
 
 The second design is in use. The last column is a peer that is saturated from its start, so that its probes of the uplink show nothing.
-The last two designs were for that case, and I removed them in the commit after the one that added them, because one run in three left the peer
+The last two designs were for that case, and the last is in cda60e2f. fcd12e37 removed it, because one run in three left the peer
 27% of an idle link. The likely cause is that the limiter's turn stayed at 8 ms of 20 Mbit/s, which is a queue of 32 ms by itself.
 The fix belongs in the uplink's estimate, which sets the turn too.
