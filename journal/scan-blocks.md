@@ -42,6 +42,18 @@ Simulated on equal home links, a scan of 2 MB takes 0.36 s, where the limit with
 values' bytes, where the 11th holder made that 1.1. With 6 holders at 50 KB/s, of which the reader knows nothing, it takes 1.3 s; one
 slot takes 4 s at that rate.
 
+## Together with the other changes
+
+The same command at 70a28fee, with measured uplinks, weighted placement, the choice of relays and the new congestion control, was
+valid: scan p50 0.63 s, p90 1.3 s and p99 2.0 s, and 1.7 s for warm scans. No request failed. The goal of 1.5 s is missed. The two
+slowest scans were cold, through a peer with a downlink of 25 Mbit/s, whose limit is 0.92 s.
+
+The run's trace has 507 pages, those of the audit included. At p50, p90 and p99 their first step took 87, 167 and 337 ms, and their
+blocks 277, 650 and 1,065 ms. Of the requests for blocks, 27% went to spares or earlier holders, 4% took a relayed path, 7% went to a peer
+without a connection or to the reader itself, and 3% got no response before they were cancelled.
+
+A block has two chunks, and a call counts as `queue` until its first. So the benchmark's `queue` now includes most of the transfer.
+
 ## What went wrong
 
 **Long scans fell from 86% to 79% of the downlink** (simulated, 40 MB). Four pages shared the link, ended together, and left it idle for
