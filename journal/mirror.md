@@ -57,3 +57,5 @@ An unchanged chunk is never scanned, so it would first learn of an old loss at i
 An independent tester, a model, ran the mirror while `close-loss` was deleting 8,000 unavailable keys, and the next run removed all 8,000 rows with exit code 0.
 A chunk with an equal digest had counted as compared with the new loss. But the loss is recorded before its keys are deleted, and a digest covers only entries.
 Such a chunk is now fetched. Its unavailable values are then missing, which protects it.
+
+The same tester replaced a file from a snapshot, and the next run deleted its rows that the network lacked. A file with another hash now protects its chunks.

@@ -17,7 +17,7 @@ An append changes the file's length, so it also commits the file system's journa
 | Do that only for a frame within one page, and sync the mark for the others | Chosen |
 
 One sync cannot record that it has completed. But a frame within one page needs no such record, because it cannot be torn. The mark is still synced whenever the log enters
-another page, starts a sector or grows its file. So a zeroed page or sector ends the log before the durable position, or leaves an invalid frame. The position
+another page or grows its file, and if only zeros precede the frame in its sector. So a zeroed page or sector ends the log before the durable position, or leaves an invalid frame. The position
 is still appended for every commit, so a killed process loses none.
 
 ## Measurement
@@ -33,7 +33,10 @@ the devices' written sectors, spares and idle work included. The versions altern
 The floor for 28 syncs is 118 KB. Each run ended by shutting all 30 file systems down during the load, without a flush. No peer counted as restored, and every acknowledged
 put was read back. With one bit of each last frame flipped after such a power loss, all 14 peers of another cluster reported it. Fragments of 10 KB still take two syncs.
 
-## A wrong guess, and the limits
+## Wrong guesses, and the limits
+
+The first version assumed that a zeroed sector always damages the frame that ends in it. An independent tester, a model, put a value of zeros, and then got a 404 for
+it after a power loss and a zeroed sector. The rule on preceding zeros came from that, after the measurement above, whose values were random.
 
 The page size was first an option of the store. Seven scenarios then failed, because the simulated disk tears a write at any byte, and peers counted as restored after
 a power loss. So the file system now states its atomic unit, and the simulated one states 1 byte unless a test sets another. **The scenarios and seeds therefore still run with two syncs**,

@@ -107,7 +107,12 @@ def test_mirror_keeps_rows_that_a_loss_may_have_changed(
     assert run_mirror(private_cluster, directory) == {"fetched": 4}
     assert run_mirror(private_cluster, directory) == {}
     client.delete(format_key("a", START + 600))
+    path = directory / "a/2020-01.parquet"
+    snapshot = path.read_bytes()
     assert run_mirror(private_cluster, directory)["removed"] == 1
+    path.write_bytes(snapshot)
+    assert run_mirror(private_cluster, directory)["kept"] == 1
+    assert run_mirror(private_cluster, directory, "--prune")["removed"] == 1
 
     client.delete(KEYS[0])
     client.put(KEYS[1], '{"$v":1,"t[degC]":0}')

@@ -13,17 +13,17 @@ use crate::frame::{HEADER_BYTES, Header};
 const SECTOR_BYTES: u64 = 512;
 
 /// Returns true if [`is_frame_damaged`] alone reveals damage to the frame from `offset` to `end`.
-pub fn is_damage_evident(offset: u64, end: u64, page_bytes: u64) -> bool {
-    // A zeroed sector that starts with the frame would look like the end of the log.
-    !offset.is_multiple_of(SECTOR_BYTES)
-        && !offset.is_multiple_of(page_bytes)
-        && end <= offset.next_multiple_of(page_bytes)
+/// `preceding` are the bytes of its page before it.
+pub fn is_damage_evident(preceding: &[u8], offset: u64, end: u64, page_bytes: u64) -> bool {
+    // A zeroed sector looks like the end of the log, unless it damages the previous frame too.
+    let mut sector_start = preceding.iter().rev().take((offset % SECTOR_BYTES) as usize);
+    end <= offset.next_multiple_of(page_bytes) && sector_start.any(|byte| *byte != 0)
 }
 
 /// Returns true if `rest`, which follows the last intact frame of a log file at `offset`, is neither the end
 /// of the log nor a torn write. `tag` is that of a header at `offset`.
 pub fn is_frame_damaged(rest: &[u8], offset: u64, tag: [u8; 8], page_bytes: u64) -> bool {
-    if !is_damage_evident(offset, offset + HEADER_BYTES + 1, page_bytes) {
+    if offset + HEADER_BYTES >= offset.next_multiple_of(page_bytes) {
         return false;
     }
     let page_remainder = (offset.next_multiple_of(page_bytes) - offset) as usize;

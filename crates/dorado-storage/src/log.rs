@@ -224,6 +224,7 @@ impl LogWriter {
         let end = frame.offset + frame.get_length();
         let page_bytes = files.file_system.get_atomic_write_bytes();
         let extends_file = end + HEADER_BYTES > self.file_bytes;
+        let is_evident = is_damage_evident(&self.tail_page, frame.offset, end, page_bytes);
         if end > frame.offset {
             let mut contents = frame.encode(self.salt);
             if extends_file {
@@ -255,7 +256,7 @@ impl LogWriter {
             self.trim_log_file()?;
         }
         self.write_end_marker()?;
-        Ok(extends_file || !is_damage_evident(frame.offset, end, page_bytes))
+        Ok(extends_file || !is_evident)
     }
 
     /// Writes `data` at `offset`, where `tail_page` ends. To change a part of a page that is not cached,

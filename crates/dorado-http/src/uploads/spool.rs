@@ -8,12 +8,12 @@ use std::{
     collections::BTreeMap,
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use dorado_client::Timestamp;
-use dorado_node::Node;
+use dorado_node::{Node, RequestError};
 use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use tokio::{
@@ -110,7 +110,10 @@ impl Spool {
         let find_predecessor = || self.state.lock().find_predecessor(entry);
         while let Some(predecessor) = find_predecessor() {
             match self.attempt_write(&predecessor).await {
-                Err(error) if !error.is_final() => return Err(error),
+                Err(error) if !error.is_final() => {
+                    entry.is_deferred.store(true, Relaxed);
+                    return Err(error);
+                }
                 _ => {}
             }
         }
@@ -129,25 +132,36 @@ impl Spool {
         let is_restored =
             entry.is_loaded && entry.restore_rank != Some(self.node.get_restore_rank());
         let (spool, id, upload) = (self.clone(), entry.id, entry.upload.clone());
-        let is_loaded = entry.is_loaded;
+        let (is_loaded, is_deferred) = (entry.is_loaded, entry.is_deferred.clone());
         let write = tokio::spawn(async move {
             let last_attempt = spool.state.lock().get_last_attempt(id);
             let record_attempt = |attempt| spool.save_attempt(id, attempt);
             let history = UploadHistory { last_attempt, is_restored, is_loaded };
             let result = write_upload(&spool.node, &upload, history, record_attempt).await;
-            match &result {
-                Ok(()) => spool.save_record(Record::Acknowledged { id }).await,
-                Err(error @ UploadError::Undecided(offset_ms)) => {
-                    (spool.set_aside_upload(upload.clone(), *offset_ms).await)
+            let set_aside_offset_ms = match &result {
+                Err(UploadError::Undecided(offset_ms)) => Some(*offset_ms),
+                // The reading arrived before its credential was suspended, revoked or expired.
+                Err(UploadError::Request(RequestError::Forbidden(_))) => {
+                    (is_loaded || is_deferred.load(Relaxed)).then_some(0)
+                }
+                _ => None,
+            };
+            match (&result, set_aside_offset_ms) {
+                (Ok(()), _) => spool.save_record(Record::Acknowledged { id }).await,
+                (Err(error), Some(offset_ms)) => {
+                    (spool.set_aside_upload(upload.clone(), offset_ms).await)
                         .map_err(|error| UploadError::Unrecorded(error.to_string()))?;
-                    tracing::warn!(upload.station, upload.unix_time_ms, "{error}");
+                    tracing::warn!(%error, upload.station, upload.unix_time_ms, "set an upload aside");
                     spool.save_record(Record::Removed { id }).await;
                 }
-                Err(error) if error.is_final() => {
+                (Err(error), None) if error.is_final() => {
                     tracing::warn!(%error, upload.station, upload.unix_time_ms, "discarded an upload");
                     spool.save_record(Record::Removed { id }).await;
                 }
-                Err(_) => return result,
+                (Err(_), None) => {
+                    is_deferred.store(true, Relaxed);
+                    return result;
+                }
             }
             outcome.insert(result).clone()
         });

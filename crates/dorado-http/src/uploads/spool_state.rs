@@ -4,7 +4,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -30,6 +30,8 @@ pub struct SpoolEntry {
     pub restore_rank: Option<u64>,
     /// True if an earlier process has added it.
     pub is_loaded: bool,
+    /// True once this process has failed to write it, and has kept it for a retry.
+    pub is_deferred: Arc<AtomicBool>,
     last_attempt: Option<Attempt>,
     is_attempt_saved: bool,
     is_acknowledged: bool,
@@ -45,6 +47,7 @@ impl SpoolEntry {
             outcome: Arc::default(),
             restore_rank,
             is_loaded: false,
+            is_deferred: Arc::default(),
             last_attempt: None,
             is_attempt_saved: true,
             is_acknowledged: false,

@@ -263,6 +263,24 @@ async fn replay_after_a_crash_at_any_record_repeats_no_reading_and_undoes_no_del
     }
 }
 
+#[tokio::test]
+async fn spooled_upload_whose_credential_is_refused_later_is_set_aside() {
+    let fixture = Fixture::start().await;
+    let update = format!("{UPDATE}&{LOGIN}&dateutc=2027-01-07+15:00:00&UV=1");
+    fixture.assert_reply(&update, "", 200, "success").await;
+    let contents = std::fs::read_to_string(fixture.directory.path().join("spool-0")).unwrap();
+    let mut records: Vec<_> = contents.trim().lines().take(2).map(String::from).collect();
+    let mut record: serde_json::Value = serde_json::from_str(&records[1][16..]).unwrap();
+    // The credential may not write this station's keys.
+    record["added"]["upload"]["station"] = "9".into();
+    records[1] = format_spool_record(record);
+    let path = fixture.directory.path().join("spool-2");
+    std::fs::write(&path, records.join("\n")).unwrap();
+    start_listener(&fixture.cluster, &fixture.directory, 2).await;
+    wait_until("the spool is empty", async || count_spooled_uploads(&path).unwrap() == 0).await;
+    assert_eq!(count_undecided_uploads(&path).unwrap(), 1);
+}
+
 fn format_spool_record(record: serde_json::Value) -> String {
     let json = record.to_string();
     format!("{}{json}", &blake3::hash(json.as_bytes()).to_hex()[..16])

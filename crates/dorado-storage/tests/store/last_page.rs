@@ -1,6 +1,6 @@
 //! Small commits take one sync, and their corruption after a power loss is still evident.
 
-use dorado_storage::{FileSystem, MemoryFileSystem, StoreError, StoreOptions};
+use dorado_storage::{FileSystem, MemoryFileSystem, StoreError, StoreOptions, WriteBatch};
 
 use crate::{continuity::take_rollback, harness::*};
 
@@ -86,6 +86,23 @@ fn zeroed_sector_or_page_and_truncation_are_evident_after_a_power_loss() {
             );
         }
     }
+}
+
+#[test]
+fn zeroed_sector_is_evident_although_the_previous_frame_ends_in_zeros() {
+    let disk = create_disk();
+    let test = open_store(&disk).unwrap();
+    let mut batch = WriteBatch::default();
+    batch.put_metadata(b"zeros".to_vec(), Some(vec![0; 600].into()));
+    test.store.write_batch(batch).unwrap();
+    test.runtime.run_until_idle();
+    test.write_rows(create_rows([0], 25)).unwrap();
+    let end = test.store.get_durable_position();
+    assert_eq!(end.offset / 512, 1);
+    disk.lose_unsynced_changes();
+    let file = disk.open_file(&format!("store-{:08}.log", end.log_file_id)).unwrap();
+    file.write_at(512, &[0; 512]).unwrap();
+    assert_loss_is_evident(&disk, 1, "the last frame is dropped");
 }
 
 #[test]

@@ -13,7 +13,8 @@ pub fn check_undecided_uploads(data_path: &Path) -> Option<Finding> {
     // The check of the data directory reports an unreadable file.
     let upload_count = count_undecided_uploads(&spool_path).ok().filter(|count| *count > 0)?;
     let summary = format!(
-        "{upload_count} uploaded readings are set aside, because they may have been stored and deleted"
+        "{upload_count} uploaded readings are set aside, because they may have been stored and deleted, or their \
+         credential was refused"
     );
     let advice = format!(
         "Remove the lines of deleted readings from {}, store the others with `dorado import`, and \

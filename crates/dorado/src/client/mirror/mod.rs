@@ -127,7 +127,7 @@ impl Mirror {
             state.version
         );
         let (files, changed_prefixes) = MirrorFiles::open(directory, &state.file_hashes)?;
-        changed_prefixes.iter().for_each(|prefix| state.chunks.forget_digests(prefix));
+        changed_prefixes.iter().for_each(|prefix| state.chunks.protect_prefix(prefix));
         // Whatever another network lacks, it has not deleted.
         if std::mem::replace(&mut state.network, network) != state.network && !files.is_empty() {
             state.chunks.protect_all();
