@@ -240,17 +240,25 @@ fn coordinator_sends_few_of_the_puts_that_holders_would_refuse() {
 fn holders_can_refuse_only_the_first_page_of_a_scan() {
     run_script(build_options(1000), async |cluster| {
         cluster.start_network(14).await.unwrap();
-        // The ends of the last two pages are listed while the first of them is read.
-        put_values(cluster, 0, 20, 100).await;
+        put_values(cluster, 0, 40, 100).await;
+        // A holder would list the ends itself.
+        let reader = cluster.add_peer(LinkOptions::default());
+        block_placement(cluster, reader);
+        wait_until_ready(cluster, reader).await;
         wait_until_stable(cluster).await;
+        // Without the ends of its pages, one task reads all of them.
+        cluster.get_network().add_filter(|message| match message.decode_request() {
+            Some(Request::Peer(PeerRequest::ListPageEnds(_))) => Verdict::Reset,
+            _ => Verdict::Deliver,
+        });
         let reads = record_requests(cluster, |_, request| match request {
             Request::Range(_, RangeRequest::ReadPage(read)) => {
                 Some((read.query.interval.start.clone(), read.priority.is_refusable()))
             }
             _ => None,
         });
-        let (records, _) = cluster.scan_keys(0, KeyInterval::default()).await.unwrap();
-        assert_eq!(records.len(), 20);
+        let (records, _) = cluster.scan_keys(reader, KeyInterval::default()).await.unwrap();
+        assert_eq!(records.len(), 40);
         let mut refusable_starts = Vec::from_iter(
             reads
                 .lock()
