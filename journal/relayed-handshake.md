@@ -48,3 +48,6 @@ One pair of runs with 35 peers, before the first of these fixes, at a load avera
 
 With 70 peers, the same build had cold scans of 1.2 s at the median and 6.0 s at most. A scan there needs 14 holders and about 10 of their
 relays beside the routing links, so some dials wait 1 s for room.
+
+With both fixes, one run of 35 peers at a load average of about 40 had cold scans of 0.79 s at the median and 2.3 s at most.
+The slowest spent 0.25 s on connections. No run with 70 peers has both.
