@@ -59,3 +59,7 @@ A chunk with an equal digest had counted as compared with the new loss. But the 
 Such a chunk is now fetched. Its unavailable values are then missing, which protects it.
 
 The same tester replaced a file from a snapshot, and the next run deleted its rows that the network lacked. A file with another hash now protects its chunks.
+The first version of that rule also protected the files of a killed run, so that 486 of 4,465 keys stayed wrong. `mirror.pending` now lists a run's hashes before it writes the files.
+
+A scan reports one expiry time, the latest of its stations. The mirror could read each station's period, but a period may have been lengthened since the expiry, and a wrong guess would remove the only copy.
+So it keeps such rows, which is a known issue.

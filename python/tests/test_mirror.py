@@ -145,6 +145,39 @@ def test_mirror_keeps_expired_readings(private_cluster: LocalCluster, tmp_path: 
     assert run_mirror(private_cluster, directory, "--prune") == {"removed": 3}
 
 
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a scan has one expiry time for all its stations"
+)
+def test_mirror_removes_a_deleted_reading_beside_an_expired_station(
+    private_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    directory, client = tmp_path / "mirror", connect_client(private_cluster)
+    for key in [KEYS[0], format_key("b", START)]:
+        client.put(key, VALUE)
+    run_mirror(private_cluster, directory)
+    run_command(private_cluster, "network", "retention", "set", "30d", "--station", "b", "--yes")
+    wait_until("station b has expired", lambda: len(read_values(private_cluster)) == 1)
+    client.delete(KEYS[0])
+    assert run_mirror(private_cluster, directory) == {"removed": 1, "kept": 1}
+
+
+def test_mirror_applies_a_delete_after_an_interrupted_run(
+    private_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    directory, client = tmp_path / "mirror", connect_client(private_cluster)
+    client.put(KEYS[0], VALUE)
+    run_mirror(private_cluster, directory)
+    state = json.loads((directory / "mirror.json").read_text())
+    client.put(KEYS[1], VALUE)
+    run_mirror(private_cluster, directory)
+    # The second run stops after it has written its file, and before it saves its state.
+    hashes = json.loads((directory / "mirror.json").read_text())["file_hashes"]
+    (directory / "mirror.pending").write_text(hashes["a/2020-01"] + "\n")
+    (directory / "mirror.json").write_text(json.dumps(state))
+    client.delete(KEYS[0])
+    assert run_mirror(private_cluster, directory) == {"fetched": 1, "removed": 1}
+
+
 def test_follow_prints_each_new_late_or_corrected_reading_once(
     client: dorado.Client, cluster: LocalCluster
 ) -> None:

@@ -55,15 +55,16 @@ impl Chunks {
         self.0.values().map(|chunk| chunk.kept_count).sum()
     }
 
-    /// Makes the next run fetch the keys that start with `prefix`, and keep the rows that the network
-    /// lacks. Their file may be from a snapshot, so the network need not have deleted them.
-    pub fn protect_prefix(&mut self, prefix: &str) {
+    /// Makes the next run fetch the keys that start with `prefix`. If their file `is_replaced`, it may
+    /// be from a snapshot, so the network need not have deleted the rows that it lacks.
+    pub fn forget_digests(&mut self, prefix: &str, is_replaced: bool) {
         let first_start = self.find_chunk(prefix).0.clone();
         let chunks = self.0.range_mut(first_start.clone()..);
         for (_, chunk) in
             chunks.take_while(|(start, _)| **start == first_start || start.starts_with(prefix))
         {
-            (chunk.digest, chunk.is_protected) = (None, true);
+            chunk.digest = None;
+            chunk.is_protected |= is_replaced;
         }
     }
 

@@ -16,6 +16,7 @@ use dorado_tables::{
     import::{FileKind, ImportOptions, ReadingSink, read_file},
 };
 
+use super::pending_hashes::PendingHashes;
 use crate::files::{create_directory, replace_file};
 
 const OTHER_KEYS_PREFIX: &str = "";
@@ -34,6 +35,7 @@ pub struct MirrorFiles {
     hashes: BTreeMap<String, String>,
     /// The file of the other keys, and the last one that was merged.
     open_files: BTreeMap<String, OpenFile>,
+    pub pending_hashes: PendingHashes,
 }
 
 impl MirrorFiles {
@@ -76,7 +78,17 @@ impl MirrorFiles {
             .into_iter()
             .filter(|prefix| hashes.get(*prefix) != expected_hashes.get(*prefix));
         let changed = changed.cloned().collect();
-        Ok((MirrorFiles { directory, hashes, open_files: BTreeMap::new() }, changed))
+        let pending_hashes = PendingHashes::open(&directory)
+            .with_context(|| format!("cannot open mirror.pending in {}", directory.display()))?;
+        Ok((
+            MirrorFiles { directory, hashes, open_files: BTreeMap::new(), pending_hashes },
+            changed,
+        ))
+    }
+
+    /// Returns true if the changed file of `prefix` exists, and no interrupted run has written it.
+    pub fn is_file_replaced(&self, prefix: &str) -> bool {
+        self.hashes.get(prefix).is_some_and(|hash| !self.pending_hashes.contains_hash(hash))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -150,7 +162,8 @@ impl MirrorFiles {
             let OpenFile { rows, is_changed } = &self.open_files[&prefix];
             let path = self.directory.join(format_path(&prefix));
             if *is_changed && !rows.is_empty() {
-                self.hashes.insert(prefix.clone(), write_rows(&path, rows)?);
+                self.hashes
+                    .insert(prefix.clone(), write_rows(&path, rows, &mut self.pending_hashes)?);
             } else if *is_changed && self.hashes.contains_key(&prefix) {
                 fs::remove_file(&path)
                     .with_context(|| format!("cannot remove {}", path.display()))?;
@@ -215,7 +228,11 @@ fn read_rows(path: &Path) -> anyhow::Result<Rows> {
 }
 
 /// Returns the hash of the file.
-fn write_rows(path: &Path, rows: &Rows) -> anyhow::Result<String> {
+fn write_rows(
+    path: &Path,
+    rows: &Rows,
+    pending_hashes: &mut PendingHashes,
+) -> anyhow::Result<String> {
     let mut contents = Vec::new();
     let mut exporter = create_exporter(ExportFormat::Parquet, &mut contents);
     rows.iter()
@@ -223,6 +240,8 @@ fn write_rows(path: &Path, rows: &Rows) -> anyhow::Result<String> {
         .and_then(|()| exporter.finish())
         .with_context(|| format!("cannot encode {}", path.display()))?;
     create_directory(path.parent().expect("a file is in a directory"))?;
+    let hash = blake3::hash(&contents).to_string();
+    pending_hashes.add_hash(&hash).context("cannot write mirror.pending")?;
     replace_file(path, &contents)?;
-    Ok(blake3::hash(&contents).to_string())
+    Ok(hash)
 }

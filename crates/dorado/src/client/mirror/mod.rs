@@ -7,6 +7,7 @@
 mod chunk;
 mod fetch;
 mod files;
+mod pending_hashes;
 
 use std::{
     collections::BTreeMap,
@@ -127,7 +128,9 @@ impl Mirror {
             state.version
         );
         let (files, changed_prefixes) = MirrorFiles::open(directory, &state.file_hashes)?;
-        changed_prefixes.iter().for_each(|prefix| state.chunks.protect_prefix(prefix));
+        for prefix in &changed_prefixes {
+            state.chunks.forget_digests(prefix, files.is_file_replaced(prefix));
+        }
         // Whatever another network lacks, it has not deleted.
         if std::mem::replace(&mut state.network, network) != state.network && !files.is_empty() {
             state.chunks.protect_all();
@@ -192,6 +195,7 @@ impl Mirror {
 
     fn save(&mut self) -> anyhow::Result<()> {
         self.state.file_hashes = self.files.flush()?;
-        replace_file(&self.state_path, &serde_json::to_vec(&self.state)?)
+        replace_file(&self.state_path, &serde_json::to_vec(&self.state)?)?;
+        self.files.pending_hashes.clear().context("cannot truncate mirror.pending")
     }
 }
