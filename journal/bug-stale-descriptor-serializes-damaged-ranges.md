@@ -10,9 +10,10 @@ the splits, and covered 17 of the ranges. One task read that part, range after r
 
 ## The fix
 
-After a page with missing keys, a part is cut again at the bounds that its peer has learned meanwhile, and the pieces are read at once. That happens only once the
-consumer has taken the failed page, so the number of tasks stays bounded.
+Once a scan has had a failure, each part is cut again at the bounds that its peer has learned meanwhile, and the pieces are read at once. A piece is cut further only once the
+consumer has taken its first page, so the number of tasks stays bounded. At first every part waited for the consumer, and for a failure of its own. Seed 9 then took 17.5 s
+when other changes gave it several stale parts.
 
 Looking up every range before the scan would avoid the first wait too. It was rejected, because it adds a round trip to each healthy scan.
 
-The limit is 350 ms again. Seeds 0 to 19 take 8.8 to 12.6 s (simulated), of which two successive timeouts are 8 s.
+The limit is 350 ms again. Two successive timeouts are 8 s.

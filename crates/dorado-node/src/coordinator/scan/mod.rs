@@ -103,7 +103,7 @@ struct Scan {
     /// True from a timeout until the next page that is read.
     has_timed_out: AtomicBool,
     /// True once any page has had a failure.
-    has_failure: AtomicBool,
+    has_failure: watch::Sender<bool>,
     window: ReadAhead,
     block_request_lock: tokio::sync::Mutex<u64>,
     permits: ScanPermits,
@@ -122,7 +122,7 @@ impl Scan {
     async fn choose_timeout(&self, rectangle: &Rectangle) -> Duration {
         let coordinator = &self.coordinator;
         let timeout = self.request.timeout;
-        if !self.has_failure.load(Ordering::Relaxed) {
+        if !*self.has_failure.borrow() {
             return timeout;
         }
         let has_timed_out = self.has_timed_out.load(Ordering::Relaxed);
@@ -172,12 +172,12 @@ impl Scan {
             }
             if limit.is_some() {
                 let progress = self.create_progress();
-                remainder = self.read_part(interval, limit.take(), &sender, progress).await;
+                remainder = self.read_part(interval, limit.take(), false, &sender, progress).await;
                 continue;
             }
             let part = match self.find_part(&interval).await {
                 Ok(part) => {
-                    self.start_part(part.clone(), sender, self.create_progress(), Duration::ZERO);
+                    self.start_part(part.clone(), sender, self.create_progress(), None);
                     part
                 }
                 Err(failure) => {
@@ -213,26 +213,28 @@ impl Scan {
             Ok(route) => Ok(route.rectangle.interval),
             Err(blocking_reason) => {
                 self.has_timed_out.store(true, Ordering::Relaxed);
-                self.has_failure.store(true, Ordering::Relaxed);
+                self.has_failure.send_replace(true);
                 let gap = coordinator.ring.get_directory().find_leading_part(&rectangle, direction);
                 Err(create_failure(gap, blocking_reason))
             }
         }
     }
 
+    /// A piece of another part has a `piece_delay`, after which it starts.
     fn start_part(
         self: &Arc<Self>,
         part: KeyInterval,
         pages: Sender<RecordPage>,
         progress: Progress,
-        delay: Duration,
+        piece_delay: Option<Duration>,
     ) {
         let scan = self.clone();
         self.coordinator.runtime.spawn(async move {
-            if !delay.is_zero() {
+            if let Some(delay) = piece_delay.filter(|delay| !delay.is_zero()) {
                 scan.coordinator.runtime.sleep(delay).await;
             }
-            select(pin!(scan.read_part(part, None, &pages, progress)), pin!(pages.closed())).await;
+            let read = scan.read_part(part, None, piece_delay.is_some(), &pages, progress);
+            select(pin!(read), pin!(pages.closed())).await;
         });
     }
 
@@ -247,7 +249,7 @@ impl Scan {
         let mut started = parts.into_iter().enumerate().map(|(index, part)| {
             let (sender, receiver) = mpsc::channel(1);
             let delay = PART_START_INTERVAL * if index < window_size { index as u32 } else { 0 };
-            self.start_part(part, sender, get_progress(), delay);
+            self.start_part(part, sender, get_progress(), Some(delay));
             receiver
         });
         let mut window: VecDeque<_> = started.by_ref().take(window_size).collect();
@@ -261,24 +263,51 @@ impl Scan {
         }
     }
 
+    /// Returns the known ranges of `unread`, if it has several and the scan has had a failure. A stale
+    /// descriptor covers many ranges, and each damaged one takes seconds.
+    ///
+    /// It waits until `pages` has room or the scan has a failure. A piece of another part always waits for
+    /// room, which bounds the number of tasks.
+    async fn divide_after_failure(
+        &self,
+        unread: &KeyInterval,
+        is_piece: bool,
+        pages: &Sender<RecordPage>,
+    ) -> Option<Vec<KeyInterval>> {
+        let mut failures = self.has_failure.subscribe();
+        let failure = failures.wait_for(|has_failure| *has_failure && !is_piece).map(drop);
+        select(pin!(pages.reserve().map(drop)), pin!(failure)).await;
+        self.has_failure.borrow().then_some(())?;
+        let directory = self.coordinator.ring.get_directory();
+        Some(directory.divide_at_ranges(unread, self.request.direction))
+            .filter(|parts| parts.len() > 1)
+    }
+
     /// Sends the pages of `part`. With a `limit` it stops at a failure, and returns the unread keys.
     async fn read_part(
         self: &Arc<Self>,
         part: KeyInterval,
         limit: Option<u64>,
+        is_piece: bool,
         pages: &Sender<RecordPage>,
         progress: Progress,
     ) -> Option<KeyInterval> {
         let ScanRequest { direction, keys_only, .. } = self.request;
         let mut merge = PartitionMerge::new(part.clone().into(), direction, limit);
         let mut remainder = None;
-        let mut has_page_failed = false;
         let mut page_ends = None::<BoxFuture<Vec<Key>>>;
         let mut ends_timeout = Duration::ZERO;
         let mut lists_first = !keys_only && limit.is_some_and(|limit| limit <= MAX_LISTED_LIMIT);
-        while !merge.is_finished()
-            && let Ok(permit) = pages.reserve().await
-        {
+        while !merge.is_finished() {
+            if let Some(unread) = remainder.as_ref().filter(|_| limit.is_none())
+                && let Some(parts) = self.divide_after_failure(unread, is_piece, pages).await
+            {
+                drop(merge);
+                let create_progress = || self.create_progress();
+                self.read_ahead(parts, MAX_READ_AHEAD_RANGE_COUNT, pages, create_progress).await;
+                return None;
+            }
+            let Ok(permit) = pages.reserve().await else { break };
             // A further page alone would idle the link for two round trips. So the scan waits briefly
             // for the ends, and then reads the next page meanwhile.
             let ends = match (&mut page_ends, std::mem::take(&mut ends_timeout)) {
@@ -296,18 +325,6 @@ impl Scan {
                     drop((permit, merge));
                     // The parts wait for the same holders.
                     self.read_ahead(parts, CONCURRENT_PAGE_COUNT, pages, || progress.clone()).await;
-                    return None;
-                }
-            }
-            // A stale descriptor covers many ranges, and each damaged one takes seconds.
-            if let Some(unread) = remainder.as_ref().filter(|_| has_page_failed) {
-                let parts =
-                    self.coordinator.ring.get_directory().divide_at_ranges(unread, direction);
-                if parts.len() > 1 {
-                    drop((permit, merge));
-                    let create_progress = || self.create_progress();
-                    self.read_ahead(parts, MAX_READ_AHEAD_RANGE_COUNT, pages, create_progress)
-                        .await;
                     return None;
                 }
             }
@@ -331,9 +348,8 @@ impl Scan {
                     page_ends = self.coordinator.request_page_ends(&self.request, unread);
                     ends_timeout = (self.coordinator.runtime.now() - page_start) / 2;
                 }
-                has_page_failed = limit.is_none() && !page.missing.is_empty();
                 permit.send(page);
-                let has_failure = self.has_failure.load(Ordering::Relaxed);
+                let has_failure = *self.has_failure.borrow();
                 if limit.is_some() && has_failure && !merge.is_finished() {
                     return remainder;
                 }
@@ -449,7 +465,9 @@ impl Scan {
                 );
             }
             self.record_deletions(page);
-            self.has_failure.fetch_or(page.has_failure(), Ordering::Relaxed);
+            if page.has_failure() {
+                self.has_failure.send_replace(true);
+            }
             self.window.record_page(page.has_failure());
             let has_timed_out = page.records.is_empty() && page.has_failure();
             self.has_timed_out.store(has_timed_out, Ordering::Relaxed);
@@ -612,7 +630,7 @@ impl Coordinator {
             reservation: OnceLock::new(),
             unconsumed: unconsumed.subscribe(),
             has_timed_out: false.into(),
-            has_failure: false.into(),
+            has_failure: watch::Sender::new(false),
             window: ReadAhead::default(),
             block_request_lock: Default::default(),
             permits: ScanPermits::new(&request, priority),
