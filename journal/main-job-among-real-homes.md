@@ -14,7 +14,7 @@ These rows do not separate the changes. Their own entries do so where they can, 
 
 ## Where the time goes
 
-The guess was that equal work fills the slow uplinks, and it was right: those of 5 Mbit/s ran at 69% to 96% while the fast ones were nearly idle. Once that was fixed, the
+The guess was that equal work fills the slow uplinks, and it was right: those of 5 Mbit/s ran at 69% to 96% and the others at 5% to 37%. Once that was fixed, the
 slowest scans were cold ones that waited 4 to 8 s for connections. At f0bd077c, 5 of the 12 slowest scans still waited over 1 s for connections, and 10 over 1 s in `queue`, which now includes most of the transfer of blocks.
 
 A downlink of 25 Mbit/s needs 0.92 s for a cold scan, so the p99 is about three times its floor. Not yet tried: forwarded reads, which would save the lookup and the dials, and fewer spares, of which slots have 1.6 instead of 1.
