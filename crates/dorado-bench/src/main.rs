@@ -1,5 +1,5 @@
 //! Dorado's load generator and history checker. It drives any `dorado` binary through the public
-//! commands and the HTTP API, and checks every reply. See `CONTRIBUTING.md`.
+//! commands and the HTTP API, and checks every reply. See `docs/testing/benchmarks.md`.
 
 mod checker;
 mod clock;

@@ -2,7 +2,7 @@
 //!
 //! A target is a function of bytes that panics if the product misbehaves. `cargo test` runs each
 //! on seeded mutations of valid inputs, and the crate in `fuzz/` runs the same functions under
-//! libFuzzer. `CONTRIBUTING.md` has the commands.
+//! libFuzzer. `docs/testing/fuzzing.md` has the commands.
 
 mod api_request;
 mod api_response;

@@ -1,7 +1,7 @@
 //! The storm lab: the main job on capped links, while 15% of the peers leave within a minute.
 //!
 //! Building an aged cluster takes longer than a storm, so `prepare` builds one and every `run`
-//! starts from a copy of it. See `CONTRIBUTING.md`.
+//! starts from a copy of it. See `docs/testing/storm-lab.md`.
 
 mod aging;
 mod audit;

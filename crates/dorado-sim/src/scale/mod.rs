@@ -1,4 +1,4 @@
-//! The main job on thousands of production peers. `CONTRIBUTING.md` has the method.
+//! The main job on thousands of production peers. `docs/testing/scale-simulator.md` has the method.
 //!
 //! A run starts a joined network (`bootstrap`), preloads it, sends the `workload` under `churn`
 //! (`load`), and ends with an `audit`. The peers run in parallel (`simulation`), on a `network` that

@@ -39,8 +39,8 @@ pub struct ConnectionModel {
 }
 
 impl ConnectionModel {
-    /// TCP with BBR and TLS 1.3, over IPv4 with an MTU of 1,500 bytes. `CONTRIBUTING.md`
-    /// derives each value.
+    /// TCP with BBR and TLS 1.3, over IPv4 with an MTU of 1,500 bytes.
+    /// `docs/testing/scale-simulator.md` derives each value.
     pub const TCP: ConnectionModel = ConnectionModel {
         handshake_round_trips: 2.0,
         dial_back_round_trips: 3.5,
