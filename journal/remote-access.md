@@ -25,7 +25,7 @@ nginx decodes and normalizes the path if `proxy_pass` has one, so `a//../b` woul
 
 ## What was run
 
-The manual's recipes for pandas and R loaded an answer over plain HTTP. That for DuckDB was not run: it refused the only `httpfs` extension at hand, which was unsigned.
+The manual's recipes for pandas and R loaded an answer over plain HTTP. That for DuckDB was [run later](upgrade-check.md#pandas-duckdb-and-r-from-a-url), with a signed `httpfs` extension.
 
 openapi-python-client skips a body without a schema, and knows no media type for JSON lines. With a binary schema, and `text/plain` for a scan, its client put, wrote a batch and returned a scan's lines.
 It still warns about the two media types that it skips.
