@@ -31,7 +31,7 @@ The run with 40 peers contradicted the upgrade guide twice:
 
 ## The examples of c30ed86's manual
 
-Every shell and Python block ran against the current binary and package, with local addresses and paths, except those that install
+Every shell and Python block of its README, guides and reference ran against the current binary and package, with local addresses and paths, except those that install
 (`cargo`, `pip`, `sudo systemctl`). Two need a step that the changelog has:
 
 | Example | Result | Step |
