@@ -13,7 +13,9 @@ use crate::{
     Entry, Key, SlotSet, ValueHash,
     batch_hash::{LANE_COUNT, MAX_LANE_BYTES, hash_short_values},
     erasure::{Decoder, FragmentSlices},
+    packing::append_short,
     page::{Digest, is_whole_segment},
+    quorum::SLOT_COUNT,
     resolve::{KnownSegment, MergedPage, ResolvedRow, ResolvedSegment},
 };
 
@@ -73,6 +75,28 @@ pub(crate) fn verify_values<'e>(
         }
     }
     is_valid && verify_lanes(&lanes, &expected[..lane_count])
+}
+
+/// Returns the concatenated values of `rows`, if all are valid. It takes one matrix multiplication,
+/// so it uses only the fragment indexes that every row has, and only short values.
+pub fn decode_rows<'r>(
+    decoder: &mut Decoder,
+    rows: impl Iterator<Item = (&'r Entry, FragmentSlices<'r>)> + Clone,
+) -> Option<Bytes> {
+    let entries = rows.clone().map(|(entry, _)| entry);
+    let column_bytes = entries.clone().map(Entry::get_fragment_length).sum();
+    let mut columns: [Vec<u8>; SLOT_COUNT] = Default::default();
+    for (_, fragments) in rows {
+        for (column, fragment) in columns.iter_mut().zip(fragments) {
+            if let Some(fragment) = fragment {
+                column.reserve(usize::saturating_sub(column_bytes, column.len()));
+                append_short(column, fragment);
+            }
+        }
+    }
+    let values =
+        decoder.decode_columns(entries.clone(), &columns.each_ref().map(|x| Some(&x[..])))?;
+    verify_values(entries, &values).then(|| values.into())
 }
 
 impl<'a> PageDecoder<'a> {

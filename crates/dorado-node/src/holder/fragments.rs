@@ -15,6 +15,7 @@ use dorado_net::MAX_MESSAGE_BYTES;
 
 use super::{
     Holder,
+    block_visitor::BlockVisitor,
     fragment_verifier::FragmentVerifier,
     regions::{exclude_archived_rows, read_intact_fragment},
 };
@@ -84,34 +85,20 @@ impl Holder {
     /// Returns the fragments of a block, without their names if they are the expected ones.
     pub fn handle_fetch_block(&self, request: FetchBlock) -> Result<BlockFragments, Refusal> {
         let FetchBlock { rectangle, fragment_index, checksum, byte_limit } = request;
-        let (mut data, mut write_ids, mut row_count) = (Vec::new(), Vec::new(), 0);
+        let mut visitor = BlockVisitor {
+            hashes: rectangle.hashes,
+            fragment_index,
+            byte_limit: byte_limit.min(MAX_MESSAGE_BYTES / 2),
+            remaining_row_count: MAX_VISITED_ROWS,
+            data: Vec::new(),
+            write_ids: Vec::new(),
+        };
         if !rectangle.interval.is_empty() {
-            self.regions.store.scan_rows(
-                &exclude_archived_rows(&rectangle.interval),
-                Direction::Forward,
-                |row| {
-                    if let Some(entry) =
-                        row.entry.filter(|_| rectangle.hashes.contains_key(row.key))
-                        && let Some(position) =
-                            find_fragment(row.fragments, entry.version.write_id, fragment_index)
-                        && entry.value_length > 0
-                        && row.read_fragment(position, &mut data)
-                    {
-                        write_ids.push(entry.version.write_id);
-                    }
-                    row_count += 1;
-                    let is_within_limits = row_count < MAX_VISITED_ROWS
-                        && data.len() <= byte_limit.min(MAX_MESSAGE_BYTES / 2);
-                    if is_within_limits {
-                        ControlFlow::Continue(())
-                    } else {
-                        ControlFlow::Break(())
-                    }
-                },
-            )?;
+            let interval = exclude_archived_rows(&rectangle.interval);
+            self.regions.store.scan_blocks(&interval, Direction::Forward, &mut visitor)?;
         }
-        if compute_write_checksum(write_ids) == checksum {
-            return Ok(BlockFragments::Concatenated(data.into()));
+        if compute_write_checksum(visitor.write_ids) == checksum {
+            return Ok(BlockFragments::Concatenated(visitor.data.into()));
         }
         let request = FetchInterval { interval: rectangle.interval, byte_limit };
         self.handle_fetch_interval(request).map(BlockFragments::Listed)

@@ -6,6 +6,7 @@
 mod admission;
 mod authorization;
 mod backlog;
+mod block_visitor;
 mod commit_latency;
 mod disk_monitor;
 mod fragment_verifier;

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use dorado_core::{
     Entry, Key, KeyInterval, WriteId,
     coverage::{MissingCause, MissingInterval},
-    erasure::MAX_COLUMN_VALUE_BYTES,
+    erasure::{Decoder, MAX_COLUMN_VALUE_BYTES},
     page::{Digest, PageQuery, is_whole_segment},
-    page_decoder::PageDecoder,
+    page_decoder::{PageDecoder, decode_rows},
     quorum::{COMMIT_QUORUM, DATA_FRAGMENT_COUNT},
     resolve::{KnownSegment, MergedPage},
 };
@@ -46,6 +46,21 @@ pub struct DecodedPage {
     /// Entries that fewer than 9 of the answers had accepted.
     pub uncommitted: Vec<(Key, Entry)>,
     pub undecoded: Vec<UndecodedRow>,
+}
+
+/// Returns true if both values are short, and have fragments of the same indexes.
+fn are_decoded_together(first: &FragmentSet, second: &FragmentSet) -> bool {
+    first.length.max(second.length) * DATA_FRAGMENT_COUNT <= MAX_COLUMN_VALUE_BYTES
+        && first
+            .fragments
+            .iter()
+            .map(Option::is_some)
+            .eq(second.fragments.iter().map(Option::is_some))
+}
+
+fn remove_marked<T>(items: &mut Vec<T>, is_marked: &[bool]) {
+    let mut marks = is_marked.iter();
+    items.retain(|_| marks.next() == Some(&false));
 }
 
 impl DecodedPage {
@@ -113,8 +128,8 @@ impl DecodedPage {
         operation: &Operation,
     ) {
         let rows = std::mem::take(&mut self.undecoded);
-        let record_indexes: Vec<_> = rows.iter().map(|row| row.record_index).collect();
-        let (entries, mut sets): (Vec<_>, Vec<_>) =
+        let mut record_indexes: Vec<_> = rows.iter().map(|row| row.record_index).collect();
+        let (mut entries, mut sets): (Vec<_>, Vec<_>) =
             rows.into_iter().map(|row| (row.entry, row.fragments)).unzip();
         match block_fetch {
             Some((block_fetch, guard)) => block_fetch.fetch_blocks(&mut sets, guard).await,
@@ -123,6 +138,24 @@ impl DecodedPage {
                     .await;
             }
         }
+        let mut is_decoded = Vec::with_capacity(sets.len());
+        let mut decoder = Decoder::default();
+        for run in sets.chunk_by(are_decoded_together) {
+            let rows = is_decoded.len()..is_decoded.len() + run.len();
+            let fragments = run.iter().map(FragmentSet::get_slices);
+            let values = (run.len() > 1)
+                .then(|| decode_rows(&mut decoder, entries[rows.clone()].iter().zip(fragments)))
+                .flatten();
+            is_decoded.resize(rows.end, values.is_some());
+            let Some(mut values) = values else { continue };
+            for row in rows {
+                self.records[record_indexes[row]].value =
+                    values.split_to(entries[row].get_value_bytes());
+            }
+        }
+        remove_marked(&mut record_indexes, &is_decoded);
+        remove_marked(&mut entries, &is_decoded);
+        remove_marked(&mut sets, &is_decoded);
         let mut values =
             decode_values(ring, &entries, &mut sets, sources, operation).await.into_iter();
         for ((record_index, entry), fragments) in record_indexes.into_iter().zip(entries).zip(sets)
