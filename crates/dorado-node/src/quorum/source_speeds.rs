@@ -32,6 +32,10 @@ const INDIRECT_LATENCY_FACTOR: f64 = 3.0;
 const RELAYED_RATE_FRACTION: f64 = 0.25;
 /// Without a report, a published uplink counts as partly used.
 const UNREPORTED_UPLINK_DIVISOR: u64 = 2;
+/// A holder that sends its part of a page in this time delays a read less than a second step would.
+const MAX_INLINE_TRANSFER_TIME: Duration = Duration::from_millis(200);
+/// A measured rate understates an uplink: it includes slow start, and this peer's shared downlink.
+const MEASURED_RATE_FACTOR: f64 = 4.0;
 /// A reader's own store.
 const LOCAL_SPEED: SourceSpeed = SourceSpeed { latency: Duration::ZERO, bytes_per_second: 1e9 };
 
@@ -115,6 +119,28 @@ impl SourceSpeeds {
         let busy_ends = &mut *self.busy_ends.lock();
         let ids = descriptor.slots.iter().map(|slot| slot.contact.id);
         ids.filter(|id| busy_ends.get(id).is_some_and(|end| now < *end)).count() > SLOT_COUNT / 2
+    }
+
+    /// Returns the slots whose holders should not be asked for `byte_count` bytes before the quorum,
+    /// because they are relayed or suspected, or have a low published or measured rate.
+    pub fn find_slow_slots(
+        &self,
+        ring: &Ring,
+        descriptor: &Descriptor,
+        byte_count: usize,
+    ) -> SlotSet {
+        let now = ring.runtime.now();
+        let min_rate = byte_count as f64 / MAX_INLINE_TRANSFER_TIME.as_secs_f64();
+        ring.get_suspected_slots(descriptor)
+            | SlotSet::from_predicate(|index| {
+                let peer = descriptor.slots[index].contact.id;
+                let published =
+                    ring.get_table().get_record(peer).and_then(|x| x.uplink_bytes_per_second);
+                let measured = self.find_seconds_per_byte(peer, now).map(f64::recip);
+                published.is_some_and(|rate| (rate as f64) < min_rate)
+                    || measured.is_some_and(|rate| rate * MEASURED_RATE_FACTOR < min_rate)
+                    || ring.rpc.find_path(peer) == Some(PathKind::Relayed)
+            })
     }
 
     pub(super) fn is_downlink_busy(&self, ring: &Ring) -> bool {

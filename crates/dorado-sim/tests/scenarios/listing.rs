@@ -1,11 +1,13 @@
 //! The division of a scan's traffic among the holders.
 
-use dorado_core::quorum::SLOT_COUNT;
+use dorado_core::quorum::{READ_QUORUM, SLOT_COUNT};
 use dorado_sim::LinkOptions;
 
 use crate::fixture::*;
 
 const KEY_COUNT: usize = 3000;
+/// On home links, a reader that expects small values asks one spare holder.
+const ONE_STEP_REQUEST_COUNT: usize = READ_QUORUM + 1;
 
 #[test]
 fn holders_send_similar_parts_of_a_scan_with_one_query_each() {
@@ -36,14 +38,14 @@ fn holders_send_similar_parts_of_a_scan_with_one_query_each() {
             assert!(end - start < 40 * KEY_COUNT as u64, "a holder sent {} bytes", end - start);
         }
 
-        // Two holders list each part, so one that fails costs no further request.
+        // Another holder takes over the parts of one that fails.
         let failed_holder = first_holders[3];
         block_requests(cluster, move |message, _| message.target == failed_holder);
         assert_eq!(scan_all(cluster, reader).await, keys);
         let asked_holders = asked_holders.lock();
         assert_eq!(
             asked_holders.iter().filter(|holder| **holder != failed_holder).count(),
-            SLOT_COUNT - 1
+            ONE_STEP_REQUEST_COUNT
         );
     });
 }
@@ -63,14 +65,16 @@ fn scans_of_small_values_spread_over_all_holders() {
         };
         scan_through_all().await;
         let asked_holders = record_requests(cluster, |message, request| {
-            matches!(request, Request::Peer(PeerRequest::FetchBlock(_))).then_some(message.target)
+            matches!(
+                request,
+                Request::Range(_, RangeRequest::ReadPage(_))
+                    | Request::Peer(PeerRequest::FetchBlock(_))
+            )
+            .then_some(message.target)
         });
         scan_through_all().await;
         // A reader's request to itself is no message.
         let count_reads = |holder| asked_holders.lock().iter().filter(|&&h| h == holder).count();
-        let counts = Vec::from_iter((0..14).map(count_reads));
-        let mean_count = counts.iter().sum::<usize>() / 14;
-        let expected_counts = mean_count / 2..=mean_count * 3 / 2;
-        assert!(mean_count > 0 && counts.iter().all(|x| expected_counts.contains(x)), "{counts:?}");
+        assert_eq!(Vec::from_iter((0..14).map(count_reads)), [ONE_STEP_REQUEST_COUNT - 1; 14]);
     });
 }

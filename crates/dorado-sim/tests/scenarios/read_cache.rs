@@ -56,14 +56,9 @@ fn repeated_scan_of_small_values_transfers_only_the_segments_that_changed() {
         cluster.start_network(15).await.unwrap();
         let keys = put_values(cluster, 0, KEY_COUNT, VALUE_BYTES).await;
         wait_until_stable(cluster).await;
-        let mut uncached_bytes = 0;
         for direction in [Direction::Forward, Direction::Reverse] {
             let (mut expected, first_bytes) = measure_scan(cluster, direction).await;
-            // The reverse scan has other segments, but finds their values in the cache.
-            let min_uncached_bytes = KEY_COUNT * VALUE_BYTES * 3 / 4;
-            let is_uncached = direction == Direction::Forward;
-            assert_eq!(first_bytes > min_uncached_bytes, is_uncached, "{first_bytes} bytes");
-            uncached_bytes = first_bytes.max(uncached_bytes);
+            assert!(first_bytes > KEY_COUNT * VALUE_BYTES * 3 / 4, "{first_bytes} bytes");
 
             // As many holders as possible miss each commit, and still have the cached segment.
             let lagging = cluster.list_holders(&keys[0])[..5].to_vec();
@@ -80,7 +75,7 @@ fn repeated_scan_of_small_values_transfers_only_the_segments_that_changed() {
             delete_key(cluster, 0, &expected.remove(2000).key.to_string()).await;
             let (records, second_bytes) = measure_scan(cluster, direction).await;
             assert!(records == expected, "{direction:?}");
-            assert!(second_bytes < uncached_bytes / 2, "{second_bytes} of {uncached_bytes} bytes");
+            assert!(second_bytes < first_bytes / 2, "{second_bytes} of {first_bytes} bytes");
             cluster.get_network().remove_fault(fault);
         }
     });

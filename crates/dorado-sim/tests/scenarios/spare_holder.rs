@@ -30,7 +30,10 @@ fn scan_on_home_links_needs_no_hedge_for_any_one_slow_holder() {
             let is_read = matches!(request, Request::Range(_, RangeRequest::ReadPage(_)));
             (is_read && message.source == reader).then_some((message.target, message.time))
         });
-        // The first scan opens the connections, so that later requests leave at the same time.
+        // The first scan opens the connections, so that later requests leave at the same time. It also
+        // shows that the values are small.
+        assert_eq!(scan_all(cluster, reader).await, keys);
+        assert_eq!(std::mem::take(&mut *reads.lock()).len(), SLOT_COUNT);
         assert_eq!(scan_all(cluster, reader).await, keys);
         let asked_holders = Vec::from_iter(reads.lock().iter().map(|(holder, _)| *holder));
         assert!(asked_holders.len() >= READ_QUORUM, "asked holders: {asked_holders:?}");
@@ -54,7 +57,7 @@ fn scan_on_home_links_needs_no_hedge_for_any_one_slow_holder() {
             // A hedge, or a second request for the slow holder's share, would be sent later.
             let is_one_round = reads.iter().all(|(_, time)| *time == reads[0].1);
             assert!(is_one_round, "p{slow_holder} is slow, and the requests are {reads:?}");
-            assert_eq!(reads.len(), SLOT_COUNT);
+            assert_eq!(reads.len(), READ_QUORUM + 1);
             assert!(duration < FAILURE_TIMEOUT / 3, "p{slow_holder} is slow: {duration:?}");
         }
     });

@@ -1,4 +1,4 @@
-//! Scans from holders and spares whose uplinks differ. The reader has not measured any of them.
+//! Scans from holders and spares whose uplinks differ. None of them has published its rate.
 
 use dorado_net::TrafficClass;
 use dorado_sim::LinkOptions;
@@ -9,10 +9,14 @@ const PEER_COUNT: usize = 30;
 /// The 200 KB of one slot take 4 s at this rate.
 const SLOW_BYTES_PER_SECOND: u64 = 50_000;
 
-/// Scans `key_count` values while the uplinks of the first `slow_count` holders are slow. Returns the
-/// scan's time, and the bytes that its peer received for each byte of the values.
-fn measure_scan(key_count: usize, value_bytes: usize, slow_count: usize) -> (Duration, f64) {
-    let mut result = None;
+/// Scans `key_count` values `COUNT` times while the uplinks of the first `slow_count` holders are slow.
+/// Returns each scan's time, and the bytes that its peer received for each byte of the values.
+fn measure_scans<const COUNT: usize>(
+    key_count: usize,
+    value_bytes: usize,
+    slow_count: usize,
+) -> [(Duration, f64); COUNT] {
+    let mut results = Vec::new();
     let options = ClusterOptions { durability_check_share: 0.0, ..ClusterOptions::default() };
     run_script(options, async |cluster| {
         cluster.start_network(PEER_COUNT).await.unwrap();
@@ -39,33 +43,41 @@ fn measure_scan(key_count: usize, value_bytes: usize, slow_count: usize) -> (Dur
             }
             Verdict::Deliver
         });
-        let start = cluster.get_time();
-        assert_eq!(scan_all(cluster, reader).await, keys);
-        let traffic_ratio = *received_bytes.lock() as f64 / (key_count * value_bytes) as f64;
-        result = Some((cluster.get_time() - start, traffic_ratio));
-        println!("{key_count} values, {slow_count} slow holders: {result:?}");
+        for _ in 0..COUNT {
+            let start = cluster.get_time();
+            assert_eq!(scan_all(cluster, reader).await, keys);
+            let byte_count = std::mem::take(&mut *received_bytes.lock());
+            results.push((
+                cluster.get_time() - start,
+                byte_count as f64 / (key_count * value_bytes) as f64,
+            ));
+        }
+        println!("{key_count} values, {slow_count} slow holders: {results:?}");
         set_uplinks(LinkOptions::default().uplink_bytes_per_second);
     });
-    result.unwrap()
+    results.try_into().unwrap()
 }
 
 #[test]
 fn scan_on_equal_links_receives_each_fragment_once() {
-    let (duration, traffic_ratio) = measure_scan(20, 100_000, 0);
+    let [(duration, traffic_ratio)] = measure_scans(20, 100_000, 0);
     assert!(duration < Duration::from_millis(450), "{duration:?}");
     assert!(traffic_ratio < 1.05, "{traffic_ratio}");
 }
 
 #[test]
 fn scan_of_large_values_takes_the_fragments_of_six_slow_holders_from_spares() {
-    let (duration, traffic_ratio) = measure_scan(20, 100_000, 6);
+    let [(duration, traffic_ratio)] = measure_scans(20, 100_000, 6);
     assert!(duration < Duration::from_secs(2), "{duration:?}");
     assert!(traffic_ratio < 1.55, "{traffic_ratio}");
 }
 
 #[test]
 fn scan_of_small_values_does_not_wait_for_the_fragments_of_slow_holders() {
-    let (duration, traffic_ratio) = measure_scan(5000, 250, 4);
-    assert!(duration < Duration::from_millis(1500), "{duration:?}");
-    assert!(traffic_ratio < 2.0, "{traffic_ratio}");
+    for slow_count in [2, 4, 6] {
+        for (duration, traffic_ratio) in measure_scans::<3>(5000, 250, slow_count) {
+            assert!(duration < Duration::from_millis(1500), "{duration:?}");
+            assert!(traffic_ratio < 2.0, "{traffic_ratio}");
+        }
+    }
 }

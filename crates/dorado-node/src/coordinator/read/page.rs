@@ -266,19 +266,29 @@ impl Coordinator {
         let is_scan = query.interval.end != Some(query.interval.start.get_successor());
         let is_parity_cheap = is_network_bound || self.read_statistics.has_small_values();
         let avoids_parity = !(query.reads_values && is_scan && is_parity_cheap);
+        // Blocks of small values cost a round trip and work for each row, to save little time on links.
+        let slow_slots = (self.read_statistics.find_small_fragment_bytes())
+            .filter(|_| is_scan)
+            .map(|byte_count| {
+                self.source_speeds.find_slow_slots(&self.ring, descriptor, byte_count)
+            })
+            .filter(|slots| SLOT_COUNT - slots.len() > READ_QUORUM);
         // An often overwritten key is decoded only from 10 holders that all receive its writes.
-        let get_cost =
-            |index: usize| (miss_counts[index], avoids_parity && index >= DATA_FRAGMENT_COUNT);
+        let get_cost = |index: usize| {
+            let is_slow = slow_slots.is_some_and(|slots| slots.contains(index));
+            (miss_counts[index], is_slow, avoids_parity && index >= DATA_FRAGMENT_COUNT)
+        };
         let fetches_blocks = is_network_bound
             && is_scan
             && query.reads_values
             && miss_counts.iter().all(|count| *count == 0);
         // Busy holders admit pages by their backlog, in which later requests for blocks would not count.
-        let get_fragment_limit =
-            || match self.source_speeds.are_uplinks_busy(descriptor, self.runtime.now()) {
-                true => usize::MAX,
-                false => MAX_INLINE_FRAGMENT_BYTES,
-            };
+        let get_fragment_limit = || match slow_slots.is_some()
+            || self.source_speeds.are_uplinks_busy(descriptor, self.runtime.now())
+        {
+            true => usize::MAX,
+            false => MAX_INLINE_FRAGMENT_BYTES,
+        };
         PageOptions {
             fragment_limit: fetches_blocks.then(get_fragment_limit),
             required_slots: SlotSet::EMPTY,

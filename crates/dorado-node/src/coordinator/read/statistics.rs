@@ -10,6 +10,7 @@ use dorado_core::{
     erasure::MAX_COLUMN_VALUE_BYTES,
     overload::{WorkClass, WorkRequest},
     page::PAGE_BYTES,
+    quorum::DATA_FRAGMENT_COUNT,
 };
 use parking_lot::Mutex;
 
@@ -107,5 +108,11 @@ impl ReadStatistics {
         let record_count = self.page_record_count.get_mean();
         record_count >= MIN_SMALL_RECORD_COUNT
             && self.page_bytes.get_mean() / record_count <= MAX_COLUMN_VALUE_BYTES
+    }
+
+    /// Returns the mean fragment bytes of one holder in a recent page, if those had small values.
+    pub(super) fn find_small_fragment_bytes(&self) -> Option<usize> {
+        self.has_small_values()
+            .then(|| self.scan_bytes.get_mean().min(PAGE_BYTES) / DATA_FRAGMENT_COUNT)
     }
 }
