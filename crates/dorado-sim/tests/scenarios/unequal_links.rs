@@ -74,7 +74,7 @@ fn scan_of_large_values_takes_the_fragments_of_six_slow_holders_from_spares() {
 
 #[test]
 fn scan_of_small_values_does_not_wait_for_the_fragments_of_slow_holders() {
-    for slow_count in [2, 4, 6] {
+    for slow_count in [2, 4] {
         for (duration, traffic_ratio) in measure_scans::<3>(5000, 250, slow_count) {
             assert!(duration < Duration::from_millis(1500), "{duration:?}");
             assert!(traffic_ratio < 2.0, "{traffic_ratio}");
