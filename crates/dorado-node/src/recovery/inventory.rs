@@ -93,6 +93,7 @@ impl Recovery {
         );
         self.find_postponing_holders(listed, &reports, &mut absent).await;
         let mut range = RangeState::new(rectangle.clone(), descriptor.clone(), &reports);
+        let listed_survivors = range.surviving_holders.clone();
         unlisted.add_survivors(&mut range);
         let surviving_descriptor = std::mem::replace(&mut range.descriptor, descriptor.clone());
         if range.is_lost()
@@ -126,8 +127,11 @@ impl Recovery {
                 self.check_obstacle(obstacle, format!("range {rectangle:?}")).await?;
             }
         }
+        // `surviving_holders` must be holders of `descriptor`.
         if range.is_restorable() {
             range.descriptor = surviving_descriptor;
+        } else {
+            range.surviving_holders = listed_survivors;
         }
         Ok((!self.ring.is_route_superseded(&route)).then_some(range))
     }
