@@ -104,3 +104,22 @@ Deletes and expiry never needed client space, and the survivors of `accept-resto
 - `restore-archive` writes as a client, so a full network needs `discard-archive` first.
 - A merge closes only the ranges of one generation for space. Overlapping hash partitions of several generations need space for the others.
 - Archives are neither repaired, scrubbed nor handed off by `leave`.
+
+## Faults in the last step of the guide
+
+An independent test followed the recovery guide word for word on real processes, and ended with wrong data in three ways.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| 14 holders returned in two groups of 7 after the closure, with an export, a restore and a discard after each. No value could be decoded again. | The first export had no values, and `discard-archive` deleted those fragments. | It keeps a write whose line lacks its value, unless `--force` is set. |
+| After `accept-restore` in a partition, a key kept its old value although the other side had overwritten it. | Any current entry made a write a `conflict`, even an earlier one. | A conflict needs a later version. `restore-archive` replaces an earlier value by `If-Match`, and applies late deletes. |
+| In a run with writes on both sides of two partitions, all 52 values that `restore-archive` wrote had been deleted since. | A value that lost to a delete was a `conflict` only until the purge, seconds after the closure. It was then `late`. | The merge stores that tombstone in the archives, under the current generation. No tombstone is released while an earlier value remains. |
+
+A first idea for the third was to call a write late only outside the span of its archive's released rows. That span also covers values
+that had too few fragments at the closure, which must stay restorable. Discarding the deleted values at the closure would lose a write that
+its deleter never saw. The model check now has the rule and its counterexample.
+
+The stored tombstones add no format: they are rows of an archive without a settled counter. An export leaves them out, and a discard of a
+key's last write deletes them. A full peer may refuse them. An archive that first appears after the purge is still `late`.
+
+One expired reading also ended every later `restore-archive` of its file with a 409. That was found by reading, and is now counted.

@@ -10,6 +10,9 @@
 //!
 //! Both are *provisional* until the loss is closed: a read reports the key as missing. Closing ends the
 //! merges, because the range then purges tombstones, and a merge could undo a delete.
+//!
+//! A value that a client has deleted in the new generation stays archived. Its archives also store that
+//! tombstone, under the new generation, so that the value is still a conflict after the purge.
 
 use std::cmp::Reverse;
 
@@ -70,9 +73,9 @@ pub enum ArchiveStatus {
     Mergeable,
     /// The range has this value, or has no value if this is a delete.
     Applied,
-    /// A higher generation has a different write.
+    /// A higher generation has a later write.
     Conflict,
-    /// A loss was closed without it, so the range may have deleted the key and purged its tombstone.
+    /// No later write is known, but no loss is open, so the range may have purged a later delete.
     Late,
     /// Its own generation has overwritten or deleted it.
     Superseded,
@@ -174,18 +177,39 @@ impl ArchivedKey<'_> {
         let mergeable = self.find_mergeable_write().map(|entry| entry.version);
         let classify_write = |(generation, entry): (u32, Entry)| {
             let last_version = self.find_last_write(generation).map(|last| last.version);
+            let is_later = |other: Entry| other.version > entry.version;
+            let has_later_write = self.current.is_some_and(is_later)
+                || self.replicas.iter().filter_map(|replica| replica.entry).any(is_later);
             let status = match () {
                 () if mergeable == Some(entry.version) => ArchiveStatus::Mergeable,
                 () if self.current.and_then(get_value_hash) == get_value_hash(entry) => {
                     ArchiveStatus::Applied
                 }
                 () if last_version != Some(entry.version) => ArchiveStatus::Superseded,
-                () if self.current.is_some() || self.is_open(generation) => ArchiveStatus::Conflict,
+                () if has_later_write || self.is_open(generation) => ArchiveStatus::Conflict,
                 () => ArchiveStatus::Late,
             };
             (generation, entry, status)
         };
         writes.into_iter().map(classify_write).collect()
+    }
+
+    /// Returns the current entry if it is a client's delete that the archives must store. After a closure it
+    /// may be that of an unavailable key, so an archived value must then pass `is_decodable`.
+    pub fn find_conflicting_delete(
+        &self,
+        mut is_decodable: impl FnMut(&Entry) -> bool,
+    ) -> Option<Entry> {
+        let first_counter = compute_first_counter(self.descriptor.get_generation());
+        let tombstone = self.current.filter(|Entry { is_tombstone, version, .. }| {
+            *is_tombstone && version.counter > first_counter && version.write_id != WriteId(0)
+        })?;
+        let has_conflict = self.classify_writes().iter().any(|(_, entry, status)| {
+            *status == ArchiveStatus::Conflict
+                && !entry.is_tombstone
+                && (self.descriptor.has_open_loss || is_decodable(entry))
+        });
+        has_conflict.then_some(tombstone)
     }
 
     /// Returns the generation and version of each archived write that may be deleted without an operator
@@ -200,10 +224,17 @@ impl ArchivedKey<'_> {
                         && Some(write.1.version) == last.map(|entry| entry.version)
                 })
         };
-        let redundant = writes.iter().filter(|(generation, _, status)| {
-            !self.descriptor.has_open_loss
-                && (*status == ArchiveStatus::Applied || is_applied(*generation))
+        let (mut redundant, remaining): (Vec<&(u32, Entry, ArchiveStatus)>, Vec<_>) =
+            writes.iter().partition(|(generation, _, status)| {
+                !self.descriptor.has_open_loss
+                    && (*status == ArchiveStatus::Applied || is_applied(*generation))
+            });
+        // Without its tombstone, a deleted value would count as late.
+        redundant.retain(|(generation, entry, _)| {
+            !entry.is_tombstone
+                || remaining.iter().all(|(other, kept, _)| kept.is_tombstone || other >= generation)
         });
+        let redundant = redundant.into_iter();
         redundant.map(|(generation, entry, _)| (*generation, entry.version)).collect()
     }
 }

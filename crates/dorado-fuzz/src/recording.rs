@@ -21,12 +21,13 @@ use dorado_core::{
 };
 use dorado_net::Subject;
 use dorado_node::messages::{
-    CheckOffer, CheckPeers, ConfirmCaching, DiscardArchivedRows, DiscardFragments, FetchBlock,
-    FetchCachedFragments, FetchInterval, FetchSegments, FindArchives, FindUnlistedReplicas,
-    InspectEntries, ListAbsentAddresses, ListAbsentWitnesses, ListFormerHolders, ListFragments,
-    ListHeldIntervals, ListPageEnds, OfferGeneration, PeerRequest, PrepareKeys, ProbeTraffic,
-    QuotaAccount, ReadArchives, ReadCutoffs, ReadVote, RecallPosition, RegisterArchive,
-    ReleaseWrites, Request, RequestAdmission, RequestClosure, ReserveQuota, ShownPosition,
+    ArchiveDeletes, CheckOffer, CheckPeers, ConfirmCaching, DiscardArchivedRows, DiscardFragments,
+    FetchBlock, FetchCachedFragments, FetchInterval, FetchSegments, FindArchives,
+    FindUnlistedReplicas, InspectEntries, ListAbsentAddresses, ListAbsentWitnesses,
+    ListFormerHolders, ListFragments, ListHeldIntervals, ListPageEnds, OfferGeneration,
+    PeerRequest, PrepareKeys, ProbeTraffic, QuotaAccount, ReadArchives, ReadCutoffs, ReadVote,
+    RecallPosition, RegisterArchive, ReleaseWrites, Request, RequestAdmission, RequestClosure,
+    ReserveQuota, ShownPosition,
 };
 use dorado_node::{Node, ScanRequest, Write};
 use futures::{FutureExt, StreamExt};
@@ -162,6 +163,7 @@ fn build_heavy_load_requests() -> [PeerRequest; 23] {
         CheckOffer(first.get_id()).into(),
         ReadArchives(KeyInterval::default()).into(),
         DiscardArchivedRows(Vec::new()).into(),
+        ArchiveDeletes(Vec::new()).into(),
         ListAbsentWitnesses.into(),
         ListAbsentAddresses.into(),
         ReadCutoffs(Rectangle::default()).into(),

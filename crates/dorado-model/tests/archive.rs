@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use dorado_core::{
     Contact, Descriptor, Entry, Incarnation, PeerId, Rectangle, Version, WriteId,
-    archive::{ArchivedKey, ArchivedReplica, select_settled_counter},
+    archive::{ArchiveStatus, ArchivedKey, ArchivedReplica, select_settled_counter},
     purge::PurgeCounters,
 };
 use dorado_model::search::{Model, Report, check_model};
@@ -19,6 +19,7 @@ const NO_LOST_WRITE: &str = "an acknowledged put is readable, overwritten or exp
 const NO_UNDONE_WRITE: &str = "a read undoes no put or delete of a registered archive or its range";
 const NO_OMITTED_WRITE: &str = "a closure without a conflict keeps the last registered put";
 const NO_PROVISIONAL_READ: &str = "a read in an open loss returns no overwritten value";
+const NO_LATE_DELETED_VALUE: &str = "a value that was deleted before the closure is never late";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
@@ -35,6 +36,7 @@ enum Rule {
     ReleaseOnlyApplied,
     ReleaseOnlyAfterClosure,
     RecordClosedGeneration,
+    ArchiveConflictingDeletes,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +67,8 @@ struct Generation {
     newest_at_closure: Option<Entry>,
     /// True if a client has written after a closure, and so has overwritten what that had merged.
     has_overwritten: bool,
+    /// The version of `newest_at_closure`, if the key was deleted and every earlier generation fenced.
+    deleted_at_closure: Option<Version>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -114,6 +118,7 @@ fn start_generation(index: usize) -> Generation {
         last_write: None,
         newest_at_closure: None,
         has_overwritten: false,
+        deleted_at_closure: None,
     }
 }
 
@@ -186,6 +191,18 @@ impl ArchiveModel {
         }
     }
 
+    fn archive_delete(&self, state: &mut State, index: usize) {
+        let (replicas, descriptor) = (state.list_replicas(), state.get_descriptor(index));
+        let current = state.generations[index].entry;
+        let key = ArchivedKey { replicas: &replicas, current, descriptor: &descriptor };
+        let entry = key.find_conflicting_delete(|_| true);
+        if entry.is_some() && self.has_rule(Rule::ArchiveConflictingDeletes) {
+            let generation = index as u32;
+            state.archives.push(ArchivedReplica { generation, entry, ..Default::default() });
+            state.archives.sort_by_key(|archive| archive.generation);
+        }
+    }
+
     fn merge_and_close(&self, state: &mut State, index: usize) {
         let newest = state.find_registered_write(index);
         // A merged delete is a conflict, which leaves the put exportable. So is another closure without it.
@@ -198,11 +215,16 @@ impl ArchiveModel {
         // So are the later writes of a generation that still serves, if its spares have them.
         let has_later_spares = matches!(state.spares, Spares::Exposed(archive)
             if !state.generations[archive.generation as usize].is_fenced);
+        let has_all_archives = state.generations[..index].iter().all(|earlier| earlier.is_fenced);
+        self.archive_delete(state, index);
         if let Some(entry) = self.plan_merge(state, index) {
             self.write_merged_entry(&mut state.generations[index], entry);
         }
         let generation = &mut state.generations[index];
         (generation.has_open_loss, generation.newest_at_closure) = (false, newest);
+        if has_all_archives && generation.last_write.is_some_and(|write| write.is_tombstone) {
+            generation.deleted_at_closure = newest.map(|entry| entry.version);
+        }
         let is_omitted = generation.last_write.is_none()
             && newest.is_some_and(|put| {
                 let is_kept = |entry: Entry| !entry.is_tombstone && entry.version >= put.version;
@@ -318,6 +340,18 @@ impl ArchiveModel {
     }
 }
 
+/// Checks the statuses that an export of the highest generation gives.
+fn find_late_deleted_value(state: &State) -> Option<&'static str> {
+    let index = state.generations.len() - 1;
+    let Generation { entry: current, deleted_at_closure, .. } = state.generations[index];
+    let (version, descriptor) = (deleted_at_closure?, state.get_descriptor(index));
+    let key = ArchivedKey { replicas: &state.archives, current, descriptor: &descriptor };
+    let is_late = |(_, entry, status): (u32, Entry, ArchiveStatus)| {
+        entry.version == version && !entry.is_tombstone && status == ArchiveStatus::Late
+    };
+    key.classify_writes().into_iter().any(is_late).then_some(NO_LATE_DELETED_VALUE)
+}
+
 impl Model for ArchiveModel {
     type State = State;
     type Action = (Action, usize);
@@ -364,6 +398,7 @@ impl Model for ArchiveModel {
         (indexes.into_iter().find_map(|index| self.find_wrong_read(state, index)))
             .or(state.generations.iter().enumerate().any(is_lost).then_some(NO_LOST_WRITE))
             .or(state.violation)
+            .or_else(|| find_late_deleted_value(state))
     }
 
     fn record_witnesses(&self, state: &State, witnesses: &mut BTreeSet<&'static str>) {
@@ -411,6 +446,7 @@ fn each_omitted_rule_has_a_counterexample() {
         (Rule::ReleaseOnlyApplied, NO_LOST_WRITE),
         (Rule::ReleaseOnlyAfterClosure, NO_UNDONE_WRITE),
         (Rule::RecordClosedGeneration, NO_UNDONE_WRITE),
+        (Rule::ArchiveConflictingDeletes, NO_LATE_DELETED_VALUE),
     ] {
         let property = run_model(3, 2, Some(rule)).counterexample.map(|found| found.property);
         assert_eq!(property, Some(expected), "{rule:?}");

@@ -136,6 +136,9 @@ async fn dispatch_peer_request(peer: &Peer, request: PeerRequest) -> Outcome<Byt
             Ok(())
         }),
         R::ReadArchives(body) => serve_now(body, |body| holder.regions.handle_read_archives(body)),
+        R::ArchiveDeletes(body) => {
+            serve_request(body, |body| holder.regions.handle_archive_deletes(body))
+        }
         R::DiscardArchivedRows(body) => {
             serve_request(body, |body| holder.regions.handle_discard_archived_rows(body))
         }

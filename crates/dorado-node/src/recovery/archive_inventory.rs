@@ -18,8 +18,8 @@ use crate::{
     rpc::{
         Encoded, RpcError,
         messages::{
-            ArchivePage, ArchivedRow, ArchivedWriteName, DiscardArchivedRows, FindArchives,
-            Message, PeerRequest, ReadArchives, Refusal,
+            ArchiveDeletes, ArchivePage, ArchivedRow, ArchivedWriteName, DiscardArchivedRows,
+            FindArchives, Message, PeerRequest, ReadArchives, Refusal,
         },
     },
 };
@@ -165,6 +165,23 @@ impl Recovery {
             inventory.next_key = inventory.next_key.into_iter().chain(next_key).min();
         }
         Ok(inventory)
+    }
+
+    /// A full peer may refuse `deletes`, because the merge must go on to free its space.
+    pub(super) async fn archive_deletes(
+        &self,
+        sources: &ArchiveSources,
+        deletes: Vec<(Key, u32, Entry)>,
+    ) -> Result<(), RequestError> {
+        if deletes.is_empty() {
+            return Ok(());
+        }
+        for (peer, outcome) in self.call_peers(&sources.peers, ArchiveDeletes(deletes)).await {
+            if !matches!(outcome, Some(Ok(()) | Err(RpcError::Refused(Refusal::Full)))) {
+                return Err(create_peer_error(peer, outcome.and_then(Result::err)));
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn delete_archived_writes(

@@ -47,6 +47,13 @@ impl KeyState {
         self.descriptor.cutoffs.is_expired(&self.key)
     }
 
+    /// Returns the archived writes, without the stored deletes of the range's own generation.
+    fn list_superseded_writes(&self) -> Vec<(u32, Entry, ArchiveStatus)> {
+        let mut writes = self.as_archived_key().classify_writes();
+        writes.retain(|(generation, ..)| *generation != self.descriptor.get_generation());
+        writes
+    }
+
     fn name_write(&self, generation: u32, version: Version) -> ArchivedWriteName {
         let closed_generation = self.descriptor.get_generation();
         ArchivedWriteName { key: self.key.clone(), generation, version, closed_generation }
@@ -66,6 +73,21 @@ fn plan_writes(inventory: &ArchiveInventory, states: &[KeyState]) -> Vec<(Write,
         writes.extend(planned.map(|entry| (write, entry.version)));
     }
     writes
+}
+
+/// Returns each delete of `states` that the archives must store, with its key and generation.
+fn list_conflicting_deletes(
+    inventory: &ArchiveInventory,
+    states: &[KeyState],
+) -> Vec<(Key, u32, Entry)> {
+    let mut decoder = Decoder::default();
+    let find_delete = |state: &KeyState| {
+        let tombstone = state.as_archived_key().find_conflicting_delete(|entry| {
+            inventory.decode_value(&mut decoder, &state.key, entry).is_some()
+        })?;
+        Some((state.key.clone(), state.descriptor.get_generation(), tombstone))
+    };
+    states.iter().filter_map(find_delete).collect()
 }
 
 impl Recovery {
@@ -98,7 +120,7 @@ impl Recovery {
         let (mut decoder, mut writes) = (Decoder::default(), Vec::new());
         let states = self.read_key_states(&inventory, inventory.list_keys()).await?;
         for state in states.iter().filter(|state| !state.is_expired()) {
-            for (generation, entry, status) in state.as_archived_key().classify_writes() {
+            for (generation, entry, status) in state.list_superseded_writes() {
                 let value = inventory.decode_value(&mut decoder, &state.key, &entry);
                 let key = state.key.clone();
                 writes.push(ArchivedWrite { key, generation, entry, status, value });
@@ -126,6 +148,7 @@ impl Recovery {
                 keys.extend(self.list_provisional_keys(visited).await?);
             }
             let states = self.read_key_states(&inventory, keys).await?;
+            self.archive_deletes(&sources, list_conflicting_deletes(&inventory, &states)).await?;
             // The writes may need the space that this frees.
             report.remaining_count += self.release_keys(&sources, &states).await?;
             // A move waits for the last closure, because its destination may not be merged yet.
@@ -161,12 +184,13 @@ impl Recovery {
         for state in states.iter().filter(|state| !state.descriptor.has_open_loss) {
             let key = state.as_archived_key();
             let writes = key.classify_writes().into_iter().map(|write| (write.0, write.1.version));
-            let write_count = writes.len();
             let mut redundant = match state.is_expired() {
                 true => writes.collect(),
                 false => key.list_redundant_writes(),
             };
-            remaining_count += write_count - redundant.len();
+            remaining_count += (state.list_superseded_writes().iter())
+                .filter(|(generation, entry, _)| !redundant.contains(&(*generation, entry.version)))
+                .count();
             checks.extend((!redundant.is_empty()).then_some(async move {
                 // The archives may have the only fragments of a value whose entry the range has.
                 let page = self
@@ -205,10 +229,15 @@ impl Recovery {
                 let is_named = |(_, entry, _): &(u32, Entry, ArchiveStatus)| {
                     versions[&state.key].contains(&entry.version)
                 };
-                let writes = state.as_archived_key().classify_writes().into_iter().filter(is_named);
-                names.extend(writes.map(|write| state.name_write(write.0, write.1.version)));
+                let mut writes = state.list_superseded_writes();
+                let is_whole_key = writes.iter().all(is_named);
+                writes.retain(is_named);
+                discarded_count += writes.len();
+                if is_whole_key {
+                    writes = state.as_archived_key().classify_writes();
+                }
+                names.extend(writes.iter().map(|write| state.name_write(write.0, write.1.version)));
             }
-            discarded_count += names.len();
             self.delete_archived_writes(&sources, names).await?;
             next_key = (inventory.next_key)
                 .and_then(|start| Some(versions.range(start..).next()?.0.clone()));

@@ -194,6 +194,7 @@ define_requests!(PeerRequest {
     CheckOffer -> bool,
     CollectRoster -> Roster,
     FetchBlock -> BlockFragments,
+    ArchiveDeletes -> (),
 });
 
 define_requests!(RangeRequest {
@@ -338,6 +339,10 @@ pub struct ArchivedRow {
     /// The write id, index and data of each fragment.
     pub fragments: Vec<(WriteId, u8, Bytes)>,
 }
+
+/// Stores each tombstone under its generation, if an archive of an earlier generation covers its key.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ArchiveDeletes(pub Vec<(Key, u32, Entry)>);
 
 /// Deletes the entries and fragments of archived writes.
 #[derive(Debug, Serialize, Deserialize)]

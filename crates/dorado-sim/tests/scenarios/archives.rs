@@ -275,6 +275,32 @@ fn archive_that_is_found_after_the_closure_is_exported_and_not_merged() {
     });
 }
 
+#[test]
+fn value_that_a_later_generation_has_deleted_stays_a_conflict_after_the_purge() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let peer = fork_range(cluster).await;
+        merge_and_close(cluster, peer, 1).await;
+        let counter = get_descriptor(cluster).counters.purged;
+        for index in 0..20 {
+            write_value(cluster, peer, &format!("new/{index}"), None).await;
+        }
+        wait_until(cluster, "a purge", || get_descriptor(cluster).counters.purged > counter).await;
+        cluster.merge_archives(peer, KeyInterval::default()).await.unwrap();
+        let expected = ("deleted/new".into(), ArchiveStatus::Conflict, "before".into());
+        let exported = export_archives(cluster, peer).await;
+        assert!(exported.contains(&expected), "{exported:?}");
+
+        let mut names = BTreeMap::<_, Vec<_>>::new();
+        for write in cluster.list_archived_writes(peer).await.unwrap() {
+            names.entry(write.key).or_default().push(write.entry.version);
+        }
+        let discard =
+            async move |node: Node| node.discard_archived_writes(&names, STEP_TIMEOUT).await;
+        assert_eq!(cluster.run_request(peer, "discard", discard).await, Ok(exported.len()));
+        assert_eq!(export_archives(cluster, peer).await, []);
+    });
+}
+
 /// Stops the spares of a range, changes its keys, stops its holders too, and declares it lost. The tombstone
 /// of `purged` is purged before that. Returns the spares, the holders and 14 new peers.
 async fn declare_loss_with_outdated_spares(cluster: &Cluster) -> [Vec<usize>; 3] {

@@ -1,6 +1,6 @@
 //! The operator's commands in ranges whose spares have data that the holders lack.
 
-use dorado_core::Contact;
+use dorado_core::{Contact, archive::ArchiveStatus, retention::RetentionPolicy};
 use dorado_net::Subject;
 use dorado_sim::check_spares;
 
@@ -124,6 +124,38 @@ fn range_is_declared_lost_if_its_holders_and_spares_have_only_nine_slots() {
         kill_peers(cluster, &[&holders[..6], &spares[..5]].concat());
         cluster.sleep(4 * FAILURE_TIMEOUT).await;
         assert!(!is_restorable(cluster, operator, 1).await);
+    });
+}
+
+#[test]
+fn range_with_too_few_surviving_spares_is_declared_lost_under_a_policy() {
+    run_with_spares(async |cluster, Members { holders, spares, operator }, _| {
+        let policy = RetentionPolicy { serial: 1, ..Default::default() };
+        cluster.install_policy(operator, policy).await.unwrap();
+        kill_peers(cluster, &[&holders[..6], &spares[..5]].concat());
+        cluster.sleep(4 * FAILURE_TIMEOUT).await;
+        assert!(!is_restorable(cluster, operator, 1).await);
+    });
+}
+
+#[test]
+fn overwrite_that_returns_after_an_acceptance_is_late() {
+    run_with_spares(async |cluster, Members { holders, spares, operator }, keys| {
+        let others = Vec::from_iter((0..PEER_COUNT).filter(|peer| !holders.contains(peer)));
+        let partition = cluster.get_network().add_partition(&holders, &others);
+        let key = keys[0].to_string();
+        let version = put_value(cluster, holders[0], &key).await;
+        kill_peers(cluster, &holders);
+        cluster.get_network().remove_fault(partition);
+        cluster.sleep(12 * FAILURE_TIMEOUT).await;
+        let acceptance = propose_acceptance(cluster, spares[0]).await;
+        cluster.install_descriptor(spares[0], acceptance).await.unwrap();
+        wait_until_stable(cluster).await;
+        holders.iter().for_each(|&peer| cluster.start_peer(peer));
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        let writes = cluster.list_archived_writes(operator).await.unwrap();
+        let overwrite = writes.iter().find(|write| write.entry.version == version).unwrap();
+        assert_eq!(overwrite.status, ArchiveStatus::Late);
     });
 }
 

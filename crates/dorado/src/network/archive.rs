@@ -8,18 +8,15 @@ use dorado_client::{
 };
 use dorado_core::{Key, KeyInterval};
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::de::DeserializeOwned;
 
 use super::print_json_line;
 
-/// The puts that are in flight together.
-const CONCURRENT_PUT_COUNT: usize = 16;
+/// The writes that are in flight together.
+const CONCURRENT_WRITE_COUNT: usize = 16;
 /// The names in one request. With the longest keys, fully escaped, they fit in a body of 64 KiB.
 const MAX_NAME_COUNT: usize = 10;
 
-fn read_lines<T: DeserializeOwned>(
-    path: &Path,
-) -> anyhow::Result<impl Iterator<Item = anyhow::Result<T>>> {
+fn read_lines(path: &Path) -> anyhow::Result<impl Iterator<Item = anyhow::Result<ArchivedWrite>>> {
     let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
     let lines = serde_json::Deserializer::from_reader(BufReader::new(file)).into_iter();
     let context = format!("{} is not an output of `dorado network export-archive`", path.display());
@@ -42,41 +39,84 @@ pub async fn export_archive(client: &Client, interval: &KeyInterval) -> anyhow::
     Ok(())
 }
 
-/// Puts each `late` value in `path` whose key has no value. Only the first line of a key counts, which is
-/// its newest write.
+#[derive(PartialEq)]
+enum RestoreOutcome {
+    Written,
+    HasLaterWrite,
+    Expired,
+}
+
+/// Applies `write`, unless its key has a later value.
+async fn restore_write(client: &Client, write: ArchivedWrite) -> anyhow::Result<RestoreOutcome> {
+    let ArchivedWrite { key, version, value, .. } = write;
+    let value = (value.map(|value| base64_simd::STANDARD.decode_to_vec(value)).transpose())
+        .with_context(|| format!("the value of key {key:?} is not base64"))?;
+    let context = || format!("cannot write key {key:?}");
+    let current = client.read_bases(vec![key.clone()]).await.with_context(context)?.remove(0);
+    // Versions have a fixed length, so they compare as text.
+    let precondition = match current.has_value {
+        false => Precondition::IsAbsent,
+        true if current.base < version => Precondition::HasVersion(current.base),
+        true => return Ok(RestoreOutcome::HasLaterWrite),
+    };
+    let result = match value {
+        Some(value) => client.put_if(&key, value, &precondition).await,
+        None => client.delete_if(&key, &precondition).await,
+    };
+    match result {
+        Ok(_) => Ok(RestoreOutcome::Written),
+        Err(error) if error.is_precondition_failure() => Ok(RestoreOutcome::HasLaterWrite),
+        Err(error) if error.get_status() == Some(409) => Ok(RestoreOutcome::Expired),
+        Err(error) => Err(error).with_context(context),
+    }
+}
+
+/// Applies each `late` write in `path` that is a delete or has its value.
 pub async fn restore_archive(client: &Client, path: &Path) -> anyhow::Result<()> {
-    let mut last_key = None;
-    let writes = read_lines(path)?.filter(|write: &anyhow::Result<ArchivedWrite>| {
+    let writes = read_lines(path)?.filter(|write| {
         let Ok(write) = write else { return true };
-        let is_newest = last_key.replace(write.key.clone()).is_none_or(|last| last != write.key);
-        is_newest && write.status == "late" && write.value.is_some()
+        write.status == "late" && (write.deleted || write.value.is_some())
     });
-    let puts = stream::iter(writes).map(async |write| {
-        let ArchivedWrite { key, value, .. } = write?;
-        let value = (base64_simd::STANDARD.decode_to_vec(value.unwrap_or_default()))
-            .with_context(|| format!("the value of key {key:?} is not base64"))?;
-        match client.put_if(&key, value, &Precondition::IsAbsent).await {
-            Err(error) if error.get_status() == Some(412) => Ok(false),
-            result => result.map(|_| true).with_context(|| format!("cannot write key {key:?}")),
-        }
-    });
-    let results: Vec<bool> = puts.buffer_unordered(CONCURRENT_PUT_COUNT).try_collect().await?;
-    let written_count = results.iter().filter(|is_written| **is_written).count();
+    let restores = stream::iter(writes).map(async |write| restore_write(client, write?).await);
+    let outcomes: Vec<_> = restores.buffer_unordered(CONCURRENT_WRITE_COUNT).try_collect().await?;
+    let count_outcomes = |expected| outcomes.iter().filter(|outcome| **outcome == expected).count();
     println!(
-        "Restored {written_count} values. {} keys already had one.",
-        results.len() - written_count
+        "Restored {} writes. {} keys have a later one, and {} have expired.",
+        count_outcomes(RestoreOutcome::Written),
+        count_outcomes(RestoreOutcome::HasLaterWrite),
+        count_outcomes(RestoreOutcome::Expired)
     );
     Ok(())
 }
 
-/// Deletes the archived writes that the JSON lines in `path` name. A malformed file deletes nothing.
-pub async fn discard_archive(client: &Client, path: &Path) -> anyhow::Result<()> {
-    let names: Vec<ArchivedWriteName> = read_lines(path)?.collect::<Result<_, _>>()?;
+/// Returns true if the export lacks a value that neither the range has nor its own generation has replaced.
+fn is_value_unsaved(write: &ArchivedWrite) -> bool {
+    !write.deleted && write.value.is_none() && !["applied", "superseded"].contains(&&*write.status)
+}
+
+/// Deletes the archived writes that the JSON lines in `path` name. A malformed file deletes nothing. Unless
+/// `is_forced`, it keeps the fragments of unsaved values, which the archives of absent peers may complete.
+pub async fn discard_archive(client: &Client, path: &Path, is_forced: bool) -> anyhow::Result<()> {
+    let (mut names, mut kept_count) = (Vec::new(), 0);
+    for write in read_lines(path)? {
+        let write = write?;
+        if is_value_unsaved(&write) && !is_forced {
+            kept_count += 1;
+        } else {
+            names.push(ArchivedWriteName { key: write.key, version: write.version });
+        }
+    }
     let mut discarded_count = 0;
     for batch in names.chunks(MAX_NAME_COUNT) {
         discarded_count += client.discard_archived_writes(batch).await?;
     }
-    println!("Discarded {discarded_count} of the {} named writes.", names.len());
+    println!("Discarded {discarded_count} of the {} named writes.", names.len() + kept_count);
+    if kept_count > 0 {
+        println!(
+            "Kept {kept_count} writes whose values the file lacks. Export them again when more peers \
+             have returned, or pass --force to give them up."
+        );
+    }
     Ok(())
 }
 

@@ -140,7 +140,7 @@ pub enum NetworkCommand {
         #[command(flatten)]
         network: OnlineNetwork,
     },
-    /// Write the `late` values of an exported archive to the keys that have no value
+    /// Apply the `late` writes of an exported archive to the keys that have no later value
     RestoreArchive {
         /// Lines of `dorado network export-archive`
         file: std::path::PathBuf,
@@ -151,6 +151,9 @@ pub enum NetworkCommand {
     DiscardArchive {
         /// Lines of `dorado network export-archive`
         file: std::path::PathBuf,
+        /// Also delete the writes whose values the file lacks, although absent peers may complete them
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         network: OnlineNetwork,
     },
@@ -208,8 +211,8 @@ async fn run_network_command(command: NetworkCommand) -> anyhow::Result<ExitCode
         NetworkCommand::RestoreArchive { file, network } => {
             archive::restore_archive(&network.connect_to_peer().await?, &file).await?;
         }
-        NetworkCommand::DiscardArchive { file, network } => {
-            archive::discard_archive(&network.connect_to_peer().await?, &file).await?;
+        NetworkCommand::DiscardArchive { file, force, network } => {
+            archive::discard_archive(&network.connect_to_peer().await?, &file, force).await?;
         }
         NetworkCommand::CloseLoss { key, bounds, skip_merge, yes, force, network } => {
             let interval = bounds.create_interval()?;

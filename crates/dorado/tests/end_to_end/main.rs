@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod archives;
 mod broken_connections;
 mod client_commands;
 mod cluster_commands;

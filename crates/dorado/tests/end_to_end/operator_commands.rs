@@ -115,42 +115,6 @@ async fn lost_range_accepts_writes_once_declared_and_outranks_its_returning_hold
 }
 
 #[tokio::test]
-async fn writes_that_return_after_the_closure_are_restored_from_their_export() {
-    let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
-    let mut expected = generate_records("a", 10, 500);
-    cluster.write_all_fragments(0, &expected).await;
-    cluster.kill_peers(0..10).await;
-    cluster.run_dorado("cluster add --peers 10").await.assert_success();
-    let client = cluster.create_client(13).with_timeout(WAIT_TIMEOUT);
-    wait_for_known_peers(&client, 14).await;
-    let flags = "--network cluster/network --data-dir cluster/peer-13 --timeout-ms 30000";
-    for command in ["declare-lost --force --prefix a/", "close-loss --start a --end b --skip-merge"]
-    {
-        cluster.run_dorado(&format!("network {command} --yes {flags}")).await.assert_success();
-    }
-    assert!(client.get("a/00000").await.unwrap().is_none());
-
-    cluster.restart_peers(0..10).await;
-    let exported = wait_until("the returned holders have archived every value", async || {
-        let output = cluster.run_dorado(&format!("network export-archive {flags}")).await;
-        anyhow::ensure!(output.status.success());
-        let exported = output.assert_success();
-        let lines = parse_json_lines(&exported);
-        anyhow::ensure!(lines.iter().filter(|line| line["value"].is_string()).count() == 10);
-        Ok(exported)
-    })
-    .await;
-    fs::write(cluster.get_path("archive.jsonl"), exported).unwrap();
-    let newer = generate_records("a", 1, 100);
-    cluster.write_all_fragments(13, &newer).await;
-    expected.extend(newer);
-    let output =
-        cluster.run_dorado(&format!("network restore-archive archive.jsonl {flags}")).await;
-    assert_eq!(output.assert_success(), "Restored 9 values. 1 keys already had one.\n");
-    assert_gets_return(&client, &expected).await;
-}
-
-#[tokio::test]
 async fn adjacent_unreadable_ranges_are_listed_separately() {
     let flags = format!("{SHORT_FAILURE_TIMEOUT_FLAG} --range-size 100KB");
     let cluster = Cluster::start(14, &flags).await;

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, ops::ControlFlow, sync::atomic::Ordering::Relax
 
 use bytes::Bytes;
 use dorado_core::{Direction, Key, KeyInterval, archive::Archive, packing};
-use dorado_storage::{Fragment, Row, RowView, Store, StoreError, WriteBatch};
+use dorado_storage::{Fragment, Row, RowView, SpaceClass, Store, StoreError, WriteBatch};
 
 use super::{
     RegionStore,
@@ -18,7 +18,9 @@ use crate::{
     metadata_record::decode_record,
     rpc::{
         Outcome, Reply,
-        messages::{ArchivePage, ArchivedRow, DiscardArchivedRows, ReadArchives, Refusal},
+        messages::{
+            ArchiveDeletes, ArchivePage, ArchivedRow, DiscardArchivedRows, ReadArchives, Refusal,
+        },
     },
 };
 
@@ -179,6 +181,36 @@ impl RegionStore {
         Ok((pages, next_key))
     }
 
+    /// Stores each tombstone whose key is within an archive of an earlier generation.
+    pub fn handle_archive_deletes(&self, request: ArchiveDeletes) -> Outcome<()> {
+        let _state = self.state.write();
+        let (mut archives, mut batch) = (list_archives(&self.store)?, WriteBatch::default());
+        batch.set_space_class(SpaceClass::Sync);
+        for (key, generation, tombstone) in request.0 {
+            let covering = || archives.iter().filter(|other| other.rectangle.contains_key(&key));
+            let Some(earlier) = covering().find(|other| other.generation < generation) else {
+                continue;
+            };
+            let rectangle = earlier.rectangle.clone();
+            let archive = Archive { generation, rectangle, settled_counter: 0, released: None };
+            let row_key = encode_key(&archive, &key);
+            let mut row = self.store.read_row(&row_key, |row| row.to_row())?.unwrap_or_default();
+            if row.entry.is_some_and(|entry| entry.get_rank() >= tombstone.get_rank()) {
+                continue;
+            }
+            row.entry = Some(tombstone);
+            batch.put_row(row_key, row);
+            if covering().all(|other| other.generation != generation) {
+                save_archive(&mut batch, &archive);
+                archives.push(archive);
+            }
+        }
+        if !batch.is_empty() {
+            self.store.write_batch(batch)?;
+        }
+        Ok(Reply { value: (), sequence: self.store.get_last_sequence() })
+    }
+
     /// Deletes the entry and the fragments of each named write. A row may also have fragments of a write
     /// whose entries are on peers that have not returned.
     pub fn handle_discard_archived_rows(&self, request: DiscardArchivedRows) -> Outcome<()> {
@@ -199,7 +231,10 @@ impl RegionStore {
                 row.fragments.retain(|fragment| fragment.info.write_id != name.version.write_id);
                 removed_bytes -= sum_fragment_bytes(&row);
                 rows.insert(key, row);
-                archive.record_release(&name.key, name.closed_generation);
+                // The range's own generation has only the rows of `handle_archive_deletes`.
+                if name.generation < name.closed_generation {
+                    archive.record_release(&name.key, name.closed_generation);
+                }
             }
             if archive != previous {
                 save_archive(&mut batch, &archive);
