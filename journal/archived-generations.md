@@ -52,7 +52,7 @@ its range has purged a delete of this generation, and stays exportable. The mode
 
 `crates/dorado-model/tests/archive.rs` has one key, spares that stop following and come and go, and merges that overlap. It calls the
 functions of `dorado_core::archive`, and has no fragments or quorums. Two generations with 4 writes have 94,000 states, and three with 3 writes
-several million. It requires a counterexample for each of 14 omitted rules.
+2.2 million. It requires a counterexample for each of 14 omitted rules.
 
 It has two stated exceptions. Both need two runs of `close-loss` at once:
 
