@@ -11,8 +11,8 @@ use anyhow::Context;
 use bytes::Bytes;
 use dorado_core::{Contact, PeerId};
 use dorado_net::{
-    CallError, Destination, KeyId, Progress, RequestHandler, TrafficClass, TrafficCounters,
-    Transport,
+    CallError, Destination, KeyId, PathKind, Progress, RequestHandler, TrafficClass,
+    TrafficCounters, Transport,
 };
 use dorado_transport::SocketTransport;
 use futures::future::BoxFuture;
@@ -78,6 +78,8 @@ impl TransportSwitch {
     }
 }
 
+// A default method would hide the answer of the inner transport.
+#[deny(clippy::missing_trait_methods)]
 impl Transport for TransportSwitch {
     fn start_serving(&self, handler: Arc<dyn RequestHandler>) {
         let mut state = self.lock_state();
@@ -115,6 +117,10 @@ impl Transport for TransportSwitch {
 
     fn has_listened(&self, contact: Contact) -> bool {
         self.get_transport().is_some_and(|transport| transport.has_listened(contact))
+    }
+
+    fn find_path(&self, peer: PeerId) -> Option<PathKind> {
+        self.get_transport()?.find_path(peer)
     }
 
     fn find_invitation(&self, peer: PeerId) -> Option<KeyId> {
