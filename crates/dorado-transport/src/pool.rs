@@ -5,6 +5,7 @@
 //! a failure dials afresh.
 
 use std::{
+    cmp::Reverse,
     net::SocketAddr,
     sync::{
         Arc,
@@ -28,6 +29,10 @@ use crate::{
 };
 
 const MAX_RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a foreground call reserves its connection. It covers the dials of a cold read.
+const RESERVATION_DURATION: Duration = Duration::from_millis(1500);
+/// The holders and spares of one range. A higher connection limit does not evict those as least recently used.
+const MAX_RESERVED_COUNT: usize = 28;
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(5);
 
 /// A connection that is about to dial, and its destination.
@@ -55,6 +60,8 @@ struct Entry {
     is_draining: bool,
     /// When it last carried relayed packets, which are not calls.
     relayed_at: Option<Instant>,
+    /// When this end last submitted a foreground call on it.
+    foreground_call_at: Option<Instant>,
     /// When it was first found both draining and idle, and its `last_use` then.
     found_idle: Option<(Instant, u64)>,
 }
@@ -200,6 +207,14 @@ impl Pool {
         entry.into_iter().for_each(|entry| entry.relayed_at = Some(Instant::now()));
     }
 
+    /// Records that this end has submitted a call of `class` on the connection `id`.
+    pub fn record_call(&mut self, id: u64, class: TrafficClass) {
+        if let Some(entry) = self.entries.get_mut(&id).filter(|_| class == TrafficClass::Foreground)
+        {
+            entry.foreground_call_at = Some(Instant::now());
+        }
+    }
+
     /// Returns the established connection to `peer`, unless it traverses NATs.
     pub fn find_direct_connection(&self, peer: PeerId) -> Option<&Arc<Connection>> {
         self.by_peer.get(&peer).filter(|connection| !connection.is_traversal())
@@ -310,6 +325,7 @@ impl Pool {
             is_confirmed: false,
             is_draining: false,
             relayed_at: None,
+            foreground_call_at: None,
             found_idle: None,
         };
         self.entries.insert(id, entry);
@@ -527,6 +543,20 @@ impl Pool {
         self.drain_idle_connections(count.saturating_sub(closing_count), |_, _| false);
     }
 
+    /// Returns the ids of the connections with the latest foreground calls, which are not evicted. A read
+    /// leaves a holder's connection idle from its answer until the quorum, and then requests blocks on it.
+    /// They are at most half of the limit, so that other dials and accepted sockets find room.
+    fn list_reserved_connections(&self) -> Vec<u64> {
+        let mut calls: Vec<_> = (self.entries.iter())
+            .filter(|(_, entry)| !entry.is_draining)
+            .filter_map(|(id, entry)| Some((Reverse(entry.foreground_call_at?), *id)))
+            .filter(|(Reverse(time), _)| time.elapsed() < RESERVATION_DURATION)
+            .collect();
+        calls.sort_unstable();
+        let max_count = (self.limits.foreground_count / 2).min(MAX_RESERVED_COUNT);
+        calls.into_iter().take(max_count).map(|(_, id)| id).collect()
+    }
+
     /// Drains `excess_count` connections without calls, and last those that are relaying packets.
     /// `is_exempt` takes the id of one, and whether it is relaying.
     fn drain_idle_connections(
@@ -538,7 +568,9 @@ impl Pool {
             return;
         }
         let is_recent = |time: Instant| time.elapsed() < self.get_reclaim_interval();
+        let reserved_ids = self.list_reserved_connections();
         let mut candidates: Vec<((bool, u64), u64)> = (self.entries.iter())
+            .filter(|(id, _)| !reserved_ids.contains(id))
             .filter(|(_, entry)| !entry.is_draining && entry.connection.is_idle())
             .filter(|(_, entry)| entry.handshake.is_some_and(|(peer, _)| !self.is_pinned(peer)))
             .map(|(id, Entry { relayed_at, connection, .. })| {

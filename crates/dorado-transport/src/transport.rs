@@ -111,6 +111,7 @@ impl Shared {
         if let Some(connection) = pool.find_connection(destination).cloned() {
             self.record_use(&connection);
             pool.raise_dial_class(connection.id, class);
+            pool.record_call(connection.id, class);
             let result = submit(&connection);
             drop(pool);
             if let Some(peer) = destination.peer.filter(|_| connection.is_traversal()) {
@@ -121,6 +122,7 @@ impl Shared {
         let connection = pool.add_waiting_connection(destination, class)?;
         let result = submit(&connection)
             .inspect_err(|error| pool.remove_connection(connection.id, error))?;
+        pool.record_call(connection.id, class);
         if !pool.has_earlier_waiting_dial() {
             start_dials(self, &mut pool);
         }

@@ -90,3 +90,19 @@ async fn dials_beyond_the_limit_wait_and_foreground_dials_go_first() {
     .await;
     assert!(calls.await.unwrap().iter().all(Result::is_ok));
 }
+
+#[tokio::test(start_paused = true)]
+async fn control_dials_do_not_evict_the_connections_of_a_read() {
+    // The clock stands still while a blocking task runs, so no reservation expires.
+    let (_clock_guard, receiver) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || receiver.recv());
+    let reader = start_limited_peer().await;
+    let holders = join_all((0..14).map(|_| TestPeer::start())).await;
+    join_all(holders.iter().map(|holder| reader.assert_echo(holder.destination))).await;
+    let others = join_all((0..LIMIT / 2).map(|_| TestPeer::start())).await;
+    for other in &others {
+        reader.call(other.destination, Control, "echo".into(), None).await.unwrap();
+    }
+    join_all(holders.iter().map(|holder| reader.assert_echo(holder.destination))).await;
+    assert_eq!(reader.get_counters().dial_count as usize, holders.len() + others.len());
+}
