@@ -178,6 +178,10 @@ impl Pool {
             && self.get_socket_count() < self.limits.inbound_count
     }
 
+    pub fn count_introductions(&self) -> usize {
+        self.introductions.len()
+    }
+
     /// Stops counting the dial of the connection `id` as a socket.
     pub fn start_introduction(&mut self, id: u64, target: PeerId) {
         if self.entries.contains_key(&id) {

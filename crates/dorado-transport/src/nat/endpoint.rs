@@ -23,7 +23,7 @@ use super::{
     handshake::accept_connections,
     service::{EndpointKey, Nonce},
 };
-use crate::{tls::ConnectionError, transport::Shared};
+use crate::{quic::INITIAL_ROUND_TRIP, tls::ConnectionError, transport::Shared};
 
 /// Its length differs from that of a nonce.
 const STREAM_PROTOCOL: &[u8] = b"dorado-stream/2";
@@ -80,6 +80,7 @@ impl QuicEndpoint {
         // packet has room, and panics. See `journal/dependency-audit.md`.
         let transport_config = QuicTransportConfig::builder()
             .congestion_controller_factory(shared.congestion.clone())
+            .initial_rtt(INITIAL_ROUND_TRIP)
             .max_concurrent_bidi_streams(1u32.into())
             .max_concurrent_uni_streams(0u32.into())
             .datagram_receive_buffer_size(None)

@@ -14,7 +14,6 @@ mod stream;
 use std::{
     io,
     net::{IpAddr, SocketAddr, UdpSocket},
-    pin::pin,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -27,7 +26,7 @@ use noq_proto::HashedConnectionIdGenerator;
 use rustls::pki_types::CertificateDer;
 use tokio::{
     net::TcpStream,
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 pub(crate) use self::{
@@ -49,12 +48,15 @@ pub(crate) const NEARBY_ROUND_TRIP: Duration = Duration::from_millis(3);
 /// A peer with a higher upload limit, or with none, dials over TCP. A QUIC connection carries only
 /// about twice this rate.
 pub(crate) const MAX_UPLOAD_BYTES_PER_SECOND: u64 = 100_000_000 / 8;
-/// How much longer than the TCP handshake the QUIC handshake may take, which includes the key
-/// exchange and the certificates. It is also the delay for a peer whose UDP port is blocked.
+/// The delay of TLS after the TCP handshake. The QUIC handshake, which includes the key exchange and the
+/// certificates, usually ends within it.
 const HANDSHAKE_ALLOWANCE: Duration = Duration::from_millis(15);
 /// Shorter than the 30 s after which some firewalls forget a UDP flow. The calls of the other end
 /// would then be dropped.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(25);
+/// The round trip before the first acknowledgement. A lost first packet is resent after three of them,
+/// which by default is 1 s.
+pub(crate) const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// The unacknowledged bytes of a connection: 100 Mbit/s at a round trip of 330 ms.
 const WINDOW_BYTES: u32 = 4 << 20;
 /// The kernel's receive buffer, which all connections share. The kernel may grant less.
@@ -67,6 +69,7 @@ fn build_transport_config(congestion: Arc<JumpStartFactory>) -> Arc<TransportCon
     let mut config = TransportConfig::default();
     config
         .congestion_controller_factory(congestion)
+        .initial_rtt(INITIAL_ROUND_TRIP)
         .max_concurrent_bidi_streams(1u32.into())
         .max_concurrent_uni_streams(0u32.into())
         .datagram_receive_buffer_size(None)
@@ -186,26 +189,22 @@ pub(crate) async fn dial_address(
         return Session::connect_tcp(socket?, credentials).await;
     }
     let quic_delay = started_at.elapsed();
-    let socket = {
-        let mut quic_dial = pin!(async {
-            match endpoint.connect(address, credentials).await {
-                Ok(session) => session,
-                Err(error) => {
-                    tracing::debug!(%address, "QUIC handshake failed: {error}");
-                    std::future::pending().await
-                }
-            }
-        });
-        let socket = tokio::select! {
-            session = &mut quic_dial => return Ok(session),
-            socket = tcp_dial => socket?,
-        };
-        if let Ok(session) = timeout(quic_delay + HANDSHAKE_ALLOWANCE, quic_dial).await {
-            return Ok(session);
-        }
-        socket
+    let quic_dial = async {
+        endpoint.connect(address, credentials).await.inspect_err(|error| {
+            tracing::debug!(%address, "QUIC handshake failed: {error}");
+        })
     };
-    Session::connect_tcp(socket, credentials).await
+    let tcp_handshake = async {
+        let socket = tcp_dial.await?;
+        sleep(quic_delay + HANDSHAKE_ALLOWANCE).await;
+        Session::connect_tcp(socket, credentials).await
+    };
+    // QUIC may still win during the TLS handshake, which the other end cannot have completed then.
+    tokio::select! {
+        biased;
+        result = tcp_handshake => result,
+        Ok(session) = quic_dial => Ok(session),
+    }
 }
 
 async fn accept_connections(shared: Weak<Shared>, endpoint: Endpoint) {
@@ -228,10 +227,13 @@ async fn accept_connections(shared: Weak<Shared>, endpoint: Endpoint) {
 }
 
 /// A source address may be forged until its handshake ends. So these handshakes evict no other one,
-/// and leave half of the slots to TCP, which a refused dialler uses.
+/// and leave half of the slots to TCP, which a refused dialler uses. The dial-backs that this peer has
+/// asked for come in addition.
 fn reserve_slot(shared: &Arc<Shared>, source: IpAddr) -> Option<HandshakeSlot> {
     let max_count = shared.options.get_connection_limits().handshake_count / 2;
-    let has_room = shared.pool.lock().handshakes.get_count() < max_count;
+    let pool = shared.pool.lock();
+    let has_room = pool.handshakes.get_count() < max_count + pool.count_introductions();
+    drop(pool);
     has_room.then(|| HandshakeSlot::reserve(shared, source))?
 }
 
