@@ -5,7 +5,7 @@ use std::sync::Arc;
 use dorado_core::{
     Contact, Descriptor, Direction, Epoch,
     ring::RingPoint,
-    search::{CONCURRENT_QUERY_COUNT, SEARCH_WIDTH, Search},
+    search::{CONCURRENT_QUERY_COUNT, PUBLICATION_COUNT, SEARCH_WIDTH, Search},
 };
 use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 
@@ -31,7 +31,10 @@ impl Ring {
         let mut search = Search::new(&self.membership.lock().table, lookup.target.clone());
         let mut queries = FuturesUnordered::new();
         let mut cached = Vec::new();
-        let mut concurrent_count = CONCURRENT_QUERY_COUNT;
+        // A client waits for a first lookup. One of the peers that have the descriptor is probably
+        // connected or without a NAT, and most of them are holders, which the client dials next.
+        let mut concurrent_count =
+            if lookup.known_epoch == 0 { PUBLICATION_COUNT } else { CONCURRENT_QUERY_COUNT };
         let mut hop_count = 0;
         while !is_found() {
             while queries.len() < concurrent_count
