@@ -321,6 +321,11 @@ pub trait Transport: Send + Sync + 'static {
         None
     }
 
+    /// Returns the shortest time that a call has taken on the established connection to `peer`.
+    fn find_round_trip(&self, _peer: PeerId) -> Option<std::time::Duration> {
+        None
+    }
+
     /// Returns the invitation with which `peer` was admitted, if there is a connection to it.
     fn find_invitation(&self, _peer: PeerId) -> Option<crate::KeyId> {
         None

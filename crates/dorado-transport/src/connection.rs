@@ -481,6 +481,11 @@ impl Connection {
         TrafficClass::ALL.into_iter().find(|class| counts[class.get_priority_index()] > 0)
     }
 
+    /// Returns `None` before the first answer.
+    pub fn get_round_trip(&self) -> Option<Duration> {
+        self.state.lock().min_round_trip
+    }
+
     pub fn is_idle(&self) -> bool {
         let state = self.state.lock();
         state.calls.is_empty() && state.incoming_call_counts == PerClass::default()

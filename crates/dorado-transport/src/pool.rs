@@ -152,6 +152,10 @@ impl Pool {
         Some(if is_relayed { PathKind::Relayed } else { PathKind::Direct })
     }
 
+    pub fn find_round_trip(&self, peer: PeerId) -> Option<Duration> {
+        self.by_peer.get(&peer)?.get_round_trip()
+    }
+
     pub fn find_lowest_wire_version(&self) -> Option<u32> {
         self.entries.values().filter_map(|entry| entry.wire_version).min()
     }

@@ -292,6 +292,10 @@ impl Transport for SocketTransport {
         self.shared.pool.lock().find_path(peer)
     }
 
+    fn find_round_trip(&self, peer: PeerId) -> Option<Duration> {
+        self.shared.pool.lock().find_round_trip(peer)
+    }
+
     fn find_invitation(&self, peer: PeerId) -> Option<KeyId> {
         let credentials = &self.shared.credentials;
         match peer == credentials.get_peer_id() {

@@ -112,6 +112,10 @@ pub async fn collect_answers(
         read.request_all_slots();
     }
     let mut holders = HolderReports::default();
+    if fragment_limit.is_some() {
+        holders.dialled_slots =
+            SlotSet::from_predicate(|index| ring.rpc.find_path(get_peer(index)).is_none());
+    }
     let required_count = ReadRule::DEFAULT.get_required_count(purpose);
     let mut round = Round::new(ring, operation, route, "answered", required_count);
     let minimum_role = if purpose == PagePurpose::Sync { Role::StandIn } else { Role::Synced };

@@ -24,7 +24,8 @@ const RATE_LIFETIME: Duration = Duration::from_secs(60);
 const BUSY_LIFETIME: Duration = Duration::from_secs(10);
 /// The weight of the newest transfer in a remembered rate.
 const SAMPLE_WEIGHT: f64 = 0.5;
-/// The latency of a source without an answer, as a multiple of the slowest answer of the quorum.
+/// The latency of a source without an answer, as a multiple of its round trip, or else of the slowest
+/// answer of the quorum.
 const UNANSWERED_LATENCY_FACTOR: f64 = 1.5;
 /// The same for one whose path is relayed, or that needs a handshake first.
 const INDIRECT_LATENCY_FACTOR: f64 = 3.0;
@@ -44,6 +45,8 @@ const LOCAL_SPEED: SourceSpeed = SourceSpeed { latency: Duration::ZERO, bytes_pe
 pub struct HolderReports {
     /// For each slot, the response time of its holder's first answer, and the report in it.
     pub reports: [Option<(Duration, SourceReport)>; SLOT_COUNT],
+    /// The slots whose holders had no connection, so that their response times include a dial.
+    pub dialled_slots: SlotSet,
 }
 
 impl HolderReports {
@@ -179,9 +182,15 @@ impl SourceSpeeds {
             let free_rate = free_rate.or_else(find_published_rate);
             let free_rate = free_rate.map_or(f64::INFINITY, |rate| rate.max(1) as f64);
             let path = ring.rpc.find_path(source.holder.id);
-            let latency = match (answer, path) {
-                (Some((latency, _)), _) => *latency,
-                (_, Some(PathKind::Direct)) => slowest_latency.mul_f64(UNANSWERED_LATENCY_FACTOR),
+            // The response time of any other holder also shows its queue.
+            let round_trip = (index >= SLOT_COUNT
+                || holders.dialled_slots.contains(source.fragment_index))
+            .then(|| ring.rpc.find_round_trip(source.holder.id))
+            .flatten();
+            let latency = match (answer, round_trip, path) {
+                (Some((latency, _)), ..) => round_trip.unwrap_or(*latency),
+                (_, Some(round_trip), _) => round_trip.mul_f64(UNANSWERED_LATENCY_FACTOR),
+                (.., Some(PathKind::Direct)) => slowest_latency.mul_f64(UNANSWERED_LATENCY_FACTOR),
                 _ => slowest_latency.mul_f64(INDIRECT_LATENCY_FACTOR),
             };
             let free_rate = match path {

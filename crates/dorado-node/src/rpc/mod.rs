@@ -128,6 +128,10 @@ impl Rpc {
         self.transport.find_path(peer)
     }
 
+    pub fn find_round_trip(&self, peer: PeerId) -> Option<std::time::Duration> {
+        self.transport.find_round_trip(peer)
+    }
+
     pub fn has_relayed(&self, peer: PeerId) -> bool {
         self.transport.has_relayed(peer)
     }

@@ -123,6 +123,10 @@ impl Transport for TransportSwitch {
         self.get_transport()?.find_path(peer)
     }
 
+    fn find_round_trip(&self, peer: PeerId) -> Option<std::time::Duration> {
+        self.get_transport()?.find_round_trip(peer)
+    }
+
     fn find_invitation(&self, peer: PeerId) -> Option<KeyId> {
         self.get_transport()?.find_invitation(peer)
     }
