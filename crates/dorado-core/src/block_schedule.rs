@@ -74,6 +74,8 @@ struct OutstandingRequest {
     start_s: f64,
     /// True once it no longer counts towards its block.
     is_hedged: bool,
+    /// True if it was sent before `start_s`, so that its time does not show the latency.
+    is_earlier: bool,
 }
 
 struct SourceState {
@@ -85,6 +87,8 @@ struct SourceState {
     /// The time that those bytes took, without latencies.
     transfer_s: f64,
     last_response_s: f64,
+    /// True if it was asked for blocks before the schedule began.
+    is_prefetched: bool,
 }
 
 /// A source's queue during one poll, with the planned requests.
@@ -104,7 +108,8 @@ impl SourceState {
 
     /// Returns when the first byte of `request` was due.
     fn get_transfer_start_s(&self, request: &OutstandingRequest) -> f64 {
-        self.last_response_s.max(request.start_s + self.source.speed.latency.as_secs_f64())
+        let latency = if request.is_earlier { Duration::ZERO } else { self.source.speed.latency };
+        self.last_response_s.max(request.start_s + latency.as_secs_f64())
     }
 
     /// Returns the inverse rate, as if `byte_count` further bytes had taken `duration_s`.
@@ -169,6 +174,7 @@ impl BlockSchedule {
             received_bytes: 0,
             transfer_s: 0.0,
             last_response_s: 0.0,
+            is_prefetched: false,
         };
         let required_bytes: usize = blocks.iter().map(|x| x.lacking_count * x.byte_count).sum();
         BlockSchedule {
@@ -177,6 +183,27 @@ impl BlockSchedule {
             timeout_count: 0,
             blocks,
         }
+    }
+
+    /// Records that a source was asked for blocks before this schedule began.
+    pub fn record_prefetched_source(&mut self, source_index: usize) {
+        self.sources[source_index].is_prefetched = true;
+    }
+
+    /// Records that `request` was sent before this schedule began, so that its response is due from `now`.
+    pub fn record_earlier_request(&mut self, request: BlockRequest, now: Duration) {
+        let BlockRequest { source_index, block_index } = request;
+        let state = &mut self.sources[source_index];
+        let byte_count = self.blocks[block_index].byte_count;
+        let start_s = now.as_secs_f64();
+        state.requests.push(OutstandingRequest {
+            block_index,
+            byte_count,
+            start_s,
+            is_hedged: false,
+            is_earlier: true,
+        });
+        state.is_asked[block_index] = true;
     }
 
     /// Returns the requests to send now. A hedge cannot help while the links are `is_congested`.
@@ -204,8 +231,9 @@ impl BlockSchedule {
         }) {
             self.add_request(&mut plan, request);
         }
-        let is_finished =
-            |state: &&SourceState| state.received_bytes > 0 && state.requests.is_empty();
+        let is_finished = |state: &&SourceState| {
+            (state.received_bytes > 0 || state.is_prefetched) && state.requests.is_empty()
+        };
         if !is_congested
             && self.sources.iter().filter(is_finished).count() >= MIN_FINISHED_SOURCE_COUNT
         {
@@ -240,7 +268,9 @@ impl BlockSchedule {
                 state.source.is_unlikely.fill(true);
             } else {
                 let latency = &mut state.source.speed.latency;
-                *latency = Duration::from_secs_f64(now_s - outstanding.start_s).min(*latency);
+                if !outstanding.is_earlier {
+                    *latency = Duration::from_secs_f64(now_s - outstanding.start_s).min(*latency);
+                }
                 state.transfer_s += (now_s - state.get_transfer_start_s(&outstanding)).max(0.0);
                 state.received_bytes += received_bytes;
                 state.last_response_s = now_s;
@@ -319,7 +349,13 @@ impl BlockSchedule {
         let window_bytes = if state.is_unproven() { 1 } else { WINDOW_BYTES };
         if queue.byte_count < window_bytes || asks_all_sources {
             let (start_s, is_hedged) = (plan.now_s, asks_all_sources);
-            state.requests.push(OutstandingRequest { block_index, byte_count, start_s, is_hedged });
+            state.requests.push(OutstandingRequest {
+                block_index,
+                byte_count,
+                start_s,
+                is_hedged,
+                is_earlier: false,
+            });
             state.is_asked[block_index] = true;
             plan.requests.push(request);
         }

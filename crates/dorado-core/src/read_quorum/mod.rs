@@ -285,6 +285,11 @@ impl ReadQuorum {
         self.overdue & self.outstanding
     }
 
+    /// Returns the pages so far.
+    pub fn get_answers(&self) -> &Answers {
+        &self.answers
+    }
+
     /// Returns the pages, and the referrals with the slots that sent them.
     pub fn into_answers(mut self) -> (Answers, Vec<(usize, Referral)>) {
         if self.referrals.len() <= self.max_ignored_referral_count {

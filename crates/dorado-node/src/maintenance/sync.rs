@@ -313,7 +313,8 @@ impl Maintenance {
             own_page: Some(self.holder.list_own_page(&task.range, query).ok()?),
             cached: None,
         };
-        let answers = collect_answers(&self.ring, &task.route, query, purpose, options, operation);
+        let answers =
+            collect_answers(&self.ring, &task.route, query, purpose, options, None, operation);
         operation.run(answers).await.ok()?.ok()
     }
 

@@ -3,22 +3,23 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use dorado_core::{
-    Descriptor, KeyInterval, SlotSet,
+    Descriptor, HashInterval, KeyInterval, SlotSet,
     block_schedule::{BLOCK_BYTES, BlockDemand, BlockRequest, BlockSchedule, BlockSource},
     quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
 };
 use futures::{
     FutureExt, StreamExt,
-    future::{self, BoxFuture, abortable},
+    future::{self, AbortHandle, Abortable, BoxFuture, abortable},
     stream::FuturesUnordered,
 };
 use tokio::sync::{Mutex, MutexGuard};
 
 use super::{
-    FragmentSet, HolderReports, Source, SourceSpeeds,
+    FragmentSet, HolderReports, Prefetch, Source, SourceSpeeds,
     fetch::{IDLE_WAITS_PER_TIMEOUT, fetch_by_name, insert_fragments},
     interval_fetch::{MIN_BLOCK_WRITES, fetch_block},
     list_sources,
+    prefetch::PrefetchCall,
     source_speeds::count_received_bytes,
     sources::choose_hedge_policy,
 };
@@ -33,6 +34,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// The part of a page that is outstanding when the next one is requested. It covers a round trip.
 const OVERLAP_FRACTION: f64 = 0.75;
 
+/// The indexes of the requested sets, and the fragments, whose rows are positions among those.
+pub(super) type BlockResponse = (Vec<usize>, Vec<FetchedFragment>);
+
 /// The holders and spares of one page.
 pub struct BlockFetch<'a> {
     pub ring: &'a Arc<Ring>,
@@ -41,6 +45,7 @@ pub struct BlockFetch<'a> {
     pub ranked_slots: Vec<usize>,
     pub holders: &'a HolderReports,
     pub speeds: &'a SourceSpeeds,
+    pub prefetch: Option<Prefetch<'a>>,
     pub operation: &'a Operation,
 }
 
@@ -57,7 +62,7 @@ pub fn enqueue_for_lock(lock: &Mutex<u64>) -> PendingGuard<'_> {
     }
 }
 
-fn divide_into_blocks(sets: &[FragmentSet], block_bytes: usize) -> Vec<Range<usize>> {
+pub(super) fn divide_into_blocks(sets: &[FragmentSet], block_bytes: usize) -> Vec<Range<usize>> {
     let (mut blocks, mut start, mut byte_count) = (Vec::new(), 0, 0);
     for (index, set) in sets.iter().enumerate() {
         byte_count += set.length;
@@ -83,11 +88,19 @@ fn measure_demand(sets: &[FragmentSet]) -> BlockDemand {
     demand
 }
 
+/// Makes `response` yield its `request` too, and returns the handle that cancels it.
+fn track_call<'a>(
+    request: BlockRequest,
+    response: BoxFuture<'a, BlockResponse>,
+) -> (Abortable<impl Future<Output = (BlockRequest, BlockResponse)> + use<'a>>, AbortHandle) {
+    abortable(response.map(move |response| (request, response)))
+}
+
 impl BlockFetch<'_> {
     /// Adds fragments to `sets`, which are in visiting order, until each has 10 or no source is left.
     /// `request_guard` is held until the first part of them has arrived.
     pub async fn fetch_blocks(
-        self,
+        mut self,
         sets: &mut [FragmentSet],
         request_guard: Option<PendingGuard<'_>>,
     ) {
@@ -95,7 +108,12 @@ impl BlockFetch<'_> {
         operation.set_blocking_reason(BlockingReason::Fragments);
         // A later page is one block, so that all of it arrives before the next page.
         let block_bytes = request_guard.as_ref().map_or(BLOCK_BYTES, |_| usize::MAX);
-        let blocks = divide_into_blocks(sets, block_bytes);
+        let prefetched_slots =
+            self.prefetch.as_ref().map_or(SlotSet::EMPTY, Prefetch::get_asked_slots);
+        let (blocks, prefetch_calls) = match self.prefetch.take() {
+            Some(prefetch) => prefetch.apply_to_page(sets),
+            None => (divide_into_blocks(sets, block_bytes), Vec::new()),
+        };
         let sources = list_sources(self.descriptor, self.ranked_slots.clone(), Vec::new());
         let mut schedule = self.create_schedule(sets, &blocks, &sources);
         let hedge_delay = choose_hedge_policy(&ring.timing, operation, 0).max_delay;
@@ -104,6 +122,25 @@ impl BlockFetch<'_> {
             None => None,
         };
         let (mut calls, mut outstanding) = (FuturesUnordered::new(), Vec::new());
+        let find_source_index = |slot_index| {
+            sources
+                .iter()
+                .position(|x| x.fragment_index == slot_index)
+                .expect("each slot is a source")
+        };
+        for slot_index in prefetched_slots {
+            schedule.record_prefetched_source(find_source_index(slot_index));
+        }
+        for PrefetchCall { slot_index, block_index, response } in prefetch_calls {
+            let request = BlockRequest { source_index: find_source_index(slot_index), block_index };
+            if measure_demand(&sets[blocks[block_index].clone()]).useful_slots.contains(slot_index)
+            {
+                schedule.record_earlier_request(request, ring.runtime.now());
+                let (call, handle) = track_call(request, response);
+                calls.push(call);
+                outstanding.push((request, handle));
+            }
+        }
         let mut chunk_count = operation.progress.get_chunk_count();
         let start = ring.runtime.now();
         let (mut progress_time, mut timeout_time) = (start, start + hedge_delay);
@@ -123,8 +160,9 @@ impl BlockFetch<'_> {
                 schedule.poll_requests(ring.runtime.now(), is_downlink_busy || are_uplinks_busy)
             {
                 let source = &sources[request.source_index];
-                let call = self.request_block(source, sets, blocks[request.block_index].clone());
-                let (call, handle) = abortable(call.map(move |response| (request, response)));
+                let (hashes, block) = (self.descriptor.hashes, blocks[request.block_index].clone());
+                let call = request_block(ring, source.clone(), hashes, sets, block, operation);
+                let (call, handle) = track_call(request, call.boxed());
                 calls.push(call);
                 tracing::trace!(?start, ?request, path = ?ring.rpc.find_path(source.holder.id), is_downlink_busy, "requested a block");
                 outstanding.push((request, handle));
@@ -211,32 +249,31 @@ impl BlockFetch<'_> {
             sources.iter().enumerate().map(describe_source).collect(),
         )
     }
+}
 
-    /// Returns the call for what the sets of `block` lack of `source`. It yields their indexes, and
-    /// the fragments.
-    fn request_block<'s>(
-        &'s self,
-        source: &'s Source,
-        sets: &[FragmentSet],
-        block: Range<usize>,
-    ) -> impl Future<Output = (Vec<usize>, Vec<FetchedFragment>)> + use<'s> {
-        let is_needed = |&index: &usize| {
-            sets[index].count_lacking() > 0
-                && sets[index].fragments[source.fragment_index].is_none()
-        };
-        let set_indexes: Vec<_> = block.filter(is_needed).collect();
-        let needed = set_indexes.iter().map(|&index| &sets[index]);
-        let lengths: Vec<_> = needed.clone().map(|set| set.length).collect();
-        let writes: Vec<_> = needed.map(|set| (set.key.clone(), set.write_id)).collect();
-        let (ring, operation, hashes) = (self.ring, self.operation, self.descriptor.hashes);
-        async move {
-            if writes.len() >= MIN_BLOCK_WRITES
-                && let Some(fetched) =
-                    fetch_block(ring, source, hashes, &writes, &lengths, operation).await
-            {
-                return (set_indexes, fetched);
-            }
-            (set_indexes, fetch_by_name(ring, source.holder, writes, operation).await)
+/// Returns the call for what the sets of `block` lack of `source`.
+pub(super) fn request_block<'a>(
+    ring: &'a Arc<Ring>,
+    source: Source,
+    hashes: HashInterval,
+    sets: &[FragmentSet],
+    block: Range<usize>,
+    operation: &'a Operation,
+) -> impl Future<Output = BlockResponse> + use<'a> {
+    let is_needed = |&index: &usize| {
+        sets[index].count_lacking() > 0 && sets[index].fragments[source.fragment_index].is_none()
+    };
+    let set_indexes: Vec<_> = block.filter(is_needed).collect();
+    let needed = set_indexes.iter().map(|&index| &sets[index]);
+    let lengths: Vec<_> = needed.clone().map(|set| set.length).collect();
+    let writes: Vec<_> = needed.map(|set| (set.key.clone(), set.write_id)).collect();
+    async move {
+        if writes.len() >= MIN_BLOCK_WRITES
+            && let Some(fetched) =
+                fetch_block(ring, &source, hashes, &writes, &lengths, operation).await
+        {
+            return (set_indexes, fetched);
         }
+        (set_indexes, fetch_by_name(ring, source.holder, writes, operation).await)
     }
 }

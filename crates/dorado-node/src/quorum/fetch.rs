@@ -213,7 +213,8 @@ pub(super) fn insert_fragments(
     fetched: Vec<FetchedFragment>,
 ) {
     for FetchedFragment { row_index, fragment_index, data } in fetched {
-        if let Some(set) = set_indexes.get(row_index as usize).map(|&index| &mut sets[index])
+        if let Some(set) =
+            set_indexes.get(row_index as usize).and_then(|&index| sets.get_mut(index))
             && data.len() == set.length
             && let Some(fragment) = set.fragments.get_mut(usize::from(fragment_index))
         {

@@ -13,14 +13,15 @@ use dorado_core::{
     resolve::{Answers, KnownSegment},
 };
 use futures::{
-    StreamExt,
-    future::{Either, select},
+    FutureExt, StreamExt,
+    future::{self, Either, select},
     stream::{self, FuturesUnordered},
 };
 
 use super::{
-    HolderReports, Superseded,
+    HolderReports, Prefetch, Superseded,
     predecessors::read_predecessor_page,
+    prefetch::PREFETCH_DELAY,
     referral::fetch_segments,
     round::{Round, RoundEvent},
     sources::choose_hedge_policy,
@@ -80,13 +81,15 @@ pub struct PageOptions {
     pub fragment_limit: Option<usize>,
 }
 
-/// Returns enough answers to `query` for `purpose`, all at the epoch of `route`.
+/// Returns enough answers to `query` for `purpose`, all at the epoch of `route`. While they are late,
+/// `prefetch` requests blocks from the holders that have answered.
 pub async fn collect_answers(
     ring: &Arc<Ring>,
     route: &Route,
     query: &PageQuery,
     purpose: PagePurpose,
     options: PageOptions,
+    mut prefetch: Option<&mut Prefetch<'_>>,
     operation: &Operation,
 ) -> Result<QuorumAnswers, PartialAnswers> {
     let get_peer = |index: usize| route.descriptor.slots[index].contact.id;
@@ -123,6 +126,7 @@ pub async fn collect_answers(
     let mut requests_caching = false;
     let mut complete_epochs = [None; SLOT_COUNT];
     let mut predecessor_reads = FuturesUnordered::new();
+    let mut prefetch_time = None;
     let quorum = loop {
         match read.poll_action() {
             Some(ReadAction::Finish(quorum)) => break quorum,
@@ -152,12 +156,24 @@ pub async fn collect_answers(
             Some(ReadAction::ReadPredecessor(index)) => predecessor_reads
                 .push(read_predecessor_page(ring, &route.descriptor, index, query, operation)),
             None => {
+                let now = ring.runtime.now();
+                if let Some(prefetch) =
+                    prefetch.as_mut().filter(|_| !holders.get_omitting_slots().is_empty())
+                    && now >= *prefetch_time.get_or_insert(now + PREFETCH_DELAY)
+                {
+                    prefetch.request_blocks(read.get_answers(), &holders);
+                }
+                let prefetch_timer = match prefetch_time.filter(|time| now < *time) {
+                    Some(time) => ring.runtime.sleep_until(time).left_future(),
+                    None => future::pending().right_future(),
+                };
                 // The delay restarts with every chunk, so a slow link does not cause more requests.
                 let event = operation.run_until_idle(read.get_hedge_delay(), round.next_event());
                 let mut pages = predecessor_reads.by_ref().chain(stream::pending());
-                let event = match select(pin!(event), pages.next()).await {
+                let event = match select(pin!(event), select(pages.next(), prefetch_timer)).await {
                     Either::Left((event, _)) => event,
-                    Either::Right((page, _)) => {
+                    Either::Right((Either::Right(_), _)) => continue,
+                    Either::Right((Either::Left((page, _)), _)) => {
                         let (index, page) = page.expect("the stream of pages never ends");
                         read.handle_predecessor_page(index, page);
                         continue;

@@ -81,3 +81,47 @@ fn scan_of_small_values_does_not_wait_for_the_fragments_of_slow_holders() {
         }
     }
 }
+
+#[test]
+fn blocks_arrive_while_the_quorum_is_late_and_the_quorum_still_decides_the_versions() {
+    const DIAL_TIME: Duration = Duration::from_millis(450);
+    let options = ClusterOptions { durability_check_share: 0.0, ..ClusterOptions::default() };
+    run_script(options, async |cluster| {
+        cluster.start_network(PEER_COUNT).await.unwrap();
+        wait_until_stable(cluster).await;
+        let keys = put_values(cluster, 0, 20, 100_000).await;
+        let reader = cluster.add_peer(LinkOptions::default());
+        block_placement(cluster, reader);
+        wait_until_ready(cluster, reader).await;
+        wait_until_stable(cluster).await;
+        get_version(cluster, reader).await.unwrap();
+        let late_holders = cluster.list_holders(KEY.as_bytes())[..6].to_vec();
+        let quorum_time = cluster.get_time() + DIAL_TIME;
+        // The bytes before `quorum_time`, and after it.
+        let received_bytes = Arc::new(Mutex::new([0; 2]));
+        let counters = received_bytes.clone();
+        let filter = cluster.get_network().add_filter(move |message| {
+            let is_foreground = message.class == TrafficClass::Foreground;
+            if is_foreground && message.target == reader {
+                counters.lock()[usize::from(message.time > quorum_time)] += message.payload.len();
+            }
+            match is_foreground
+                && message.source == reader
+                && late_holders.contains(&message.target)
+            {
+                true => Verdict::Delay(quorum_time.saturating_sub(message.time)),
+                false => Verdict::Deliver,
+            }
+        });
+        // Only the late holders list this write.
+        let overwrite_key = async {
+            cluster.sleep(Duration::from_millis(60)).await;
+            put_value(cluster, 0, &format!("{KEY}/0007")).await
+        };
+        let (scanned_keys, _) = futures::join!(scan_all(cluster, reader), overwrite_key);
+        assert_eq!(scanned_keys, keys);
+        let [early_bytes, late_bytes] = *received_bytes.lock();
+        assert!(early_bytes > 1_500_000 && late_bytes < 600_000, "{early_bytes}, {late_bytes}");
+        cluster.get_network().remove_fault(filter);
+    });
+}

@@ -24,7 +24,7 @@ use crate::{
     Record, ScanRequest,
     coordinator::Coordinator,
     quorum::{
-        BlockFetch, PageOptions, QuorumAnswers, Registers, Superseded, collect_answers,
+        BlockFetch, PageOptions, Prefetch, QuorumAnswers, Registers, Superseded, collect_answers,
         enqueue_for_lock, list_sources, rank_slots,
     },
     ring::Route,
@@ -116,9 +116,22 @@ impl Coordinator {
             request.scan.limit.is_none() && operation.progress.get_chunk_count() > 0;
         let request_lock = request.block_request_lock.filter(|_| is_later_page);
         let request_guard = request_lock.filter(|_| ranked_slots.is_some()).map(enqueue_for_lock);
+        // A later page waits for its turn on the downlink, and a cache may have the values.
+        let has_cached_values = (options.cached.iter())
+            .any(|cached| !cached.writes.is_empty() || !cached.segments.is_empty());
+        let mut prefetch = (ranked_slots.is_some() && !is_later_page && !has_cached_values)
+            .then(|| Prefetch::new(&self.ring, descriptor, &query, operation));
         let start = self.runtime.now();
-        let result =
-            collect_answers(&self.ring, route, &query, PagePurpose::Read, options, operation).await;
+        let result = collect_answers(
+            &self.ring,
+            route,
+            &query,
+            PagePurpose::Read,
+            options,
+            prefetch.as_mut(),
+            operation,
+        )
+        .await;
         let QuorumAnswers { answers, quorum, requests_caching, asked, referrals, holders, .. } =
             result.map_err(|answers| {
                 *partial = partial.take().or_else(|| PartialResults::from_answers(answers, &query));
@@ -159,6 +172,7 @@ impl Coordinator {
                         ranked_slots,
                         holders: &holders,
                         speeds: &self.source_speeds,
+                        prefetch,
                         operation,
                     });
                 let exhausted = quorum - holders.get_omitting_slots();

@@ -56,8 +56,15 @@ impl Maintenance {
             cached: None,
             required_slots: Default::default(),
         };
-        let read_page =
-            collect_answers(&self.ring, &task.route, &query, PagePurpose::Read, options, operation);
+        let read_page = collect_answers(
+            &self.ring,
+            &task.route,
+            &query,
+            PagePurpose::Read,
+            options,
+            None,
+            operation,
+        );
         let Ok(Ok(QuorumAnswers { answers, quorum, .. })) = operation.run(read_page).await else {
             return;
         };
