@@ -47,6 +47,7 @@ impl Recovery {
             let reads = std::mem::take(&mut unread_hashes).into_iter().map(|hashes| async move {
                 let request = PageRequest {
                     block_request_lock: None,
+                    range_end: None,
                     scan: request,
                     hashes,
                     progress: Progress::default(),

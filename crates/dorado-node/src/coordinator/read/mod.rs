@@ -46,6 +46,14 @@ pub struct PageRequest<'a> {
     /// Orders the transfers of the pages of one scan.
     pub block_request_lock: Option<&'a tokio::sync::Mutex<u64>>,
     pub priority: Priority,
+    /// Set once the quorum shows that the page reaches the end of its range, before its values arrive.
+    pub range_end: Option<&'a tokio::sync::SetOnce<RangeEnd>>,
+}
+
+/// What a page that reaches the end of its range will have, unless its read fails.
+pub struct RangeEnd {
+    pub visited: KeyInterval,
+    pub record_count: u64,
 }
 
 /// What a read of one key returns.
@@ -108,6 +116,7 @@ impl Coordinator {
         };
         let request = PageRequest {
             block_request_lock: None,
+            range_end: None,
             scan: &scan,
             hashes: HashInterval::from_key(key),
             progress: Progress::default(),

@@ -19,7 +19,7 @@ use dorado_core::{
 };
 use futures::future::try_join;
 
-use super::{PageRequest, decoding::DecodedPage, partial_results::PartialResults};
+use super::{PageRequest, RangeEnd, decoding::DecodedPage, partial_results::PartialResults};
 use crate::{
     Record, ScanRequest,
     coordinator::Coordinator,
@@ -147,6 +147,13 @@ impl Coordinator {
         let is_cached =
             request.uses_caches && (requests_caching || self.config.read_cache_bytes.is_some());
         let answers = (is_cached || !page.undecoded.is_empty()).then_some(answers);
+        if let Some(range_end) = request.range_end
+            && page.coverage == route.rectangle.interval
+            && !page.undecoded.is_empty()
+        {
+            let (visited, record_count) = (page.coverage.clone(), page.records.len() as u64);
+            drop(range_end.set(RangeEnd { visited, record_count }));
+        }
 
         // 3. An entry that fewer than 9 of them had accepted is decided. The fetch of lacking fragments
         // does not wait for that, or a later write could release the version first.

@@ -8,6 +8,7 @@
 //! return. Keys that cannot be read do not count towards the limit, and there may be any number of
 //! them. So after its first failure the scan reads like one without a limit, and the consumer ends it.
 
+mod next_range;
 mod page_ends;
 mod permits;
 mod read_ahead;
@@ -42,7 +43,7 @@ use futures::{
 };
 use parking_lot::Mutex;
 use tokio::sync::{
-    OwnedSemaphorePermit,
+    OwnedSemaphorePermit, SetOnce,
     mpsc::{self, Receiver, Sender},
     watch,
 };
@@ -54,7 +55,7 @@ use self::{
 };
 use super::{
     Coordinator,
-    read::{PageAccount, PageRequest},
+    read::{PageAccount, PageRequest, RangeEnd},
 };
 use crate::{
     MemoryAccount, MemoryCharge, Record, ScanEvent, ScanRequest, ScanSummary, rpc::Operation,
@@ -296,6 +297,7 @@ impl Scan {
         let mut merge = PartitionMerge::new(part.clone().into(), direction, limit);
         let mut remainder = None;
         let mut page_ends = None::<BoxFuture<Vec<Key>>>;
+        let mut next_range = None;
         let mut ends_timeout = Duration::ZERO;
         let mut lists_first = !keys_only && limit.is_some_and(|limit| limit <= MAX_LISTED_LIMIT);
         while !merge.is_finished() {
@@ -339,9 +341,24 @@ impl Scan {
                 reads = self.plan_reads(&mut merge);
             }
             let unsent = remainder.as_ref().unwrap_or(&part);
-            if let Some(page) =
-                self.run_reads(&mut merge, reads, unsent, keys_only, &progress).await
-            {
+            let page = match &reads[..] {
+                [(unread, Some(limit))] if unread.hashes == HashInterval::ALL && !keys_only => {
+                    let read = self.read_limited_page(
+                        &unread.interval,
+                        unsent,
+                        *limit,
+                        &progress,
+                        &mut next_range,
+                    );
+                    merge.insert_page(HashInterval::ALL, read.await);
+                    merge.take_page()
+                }
+                _ => {
+                    next_range = None;
+                    self.run_reads(&mut merge, reads, unsent, keys_only, &progress).await
+                }
+            };
+            if let Some(page) = page {
                 remainder = part.get_remainder(&page.visited, direction);
                 let is_long = limit.is_none() && page.missing.is_empty() && page_ends.is_none();
                 if let Some(unread) = remainder.as_ref().filter(|_| is_long) {
@@ -405,6 +422,7 @@ impl Scan {
                 limit,
                 keys_only,
                 progress.unwrap_or_else(|| self.create_progress()),
+                None,
             )
         });
         let mut reads =
@@ -431,6 +449,7 @@ impl Scan {
         limit: Option<u64>,
         keys_only: bool,
         progress: Progress,
+        range_end: Option<&SetOnce<RangeEnd>>,
     ) -> (HashInterval, Option<RecordPage>) {
         let timeout = self.choose_timeout(&unread).await;
         let permit = self.acquire_page_permit(unread.hashes, &progress).await;
@@ -443,6 +462,7 @@ impl Scan {
             progress,
             uses_caches: self.uses_caches,
             priority: self.choose_priority(unsent),
+            range_end,
         };
         let position = Some((&self.unconsumed, unsent));
         let account = self.account.as_ref().map(|account| PageAccount { account, position });
