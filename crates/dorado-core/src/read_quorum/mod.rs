@@ -31,6 +31,9 @@ use crate::{
     resolve::{Answers, KnownSegment},
 };
 
+/// Fewer holders would take longer to list all entries than a dial takes.
+const MIN_LISTER_COUNT: usize = 4;
+
 /// The next thing that the caller of a [`ReadQuorum`] must do.
 #[derive(Debug)]
 pub enum ReadAction {
@@ -70,6 +73,8 @@ pub struct ReadOptions {
     /// True if the first holder lists every entry, which suits the reader's own slot. Otherwise each
     /// holder lists a part.
     pub has_single_lister: bool,
+    /// The holders that can answer within one round trip. If they are enough, only they list entries.
+    pub connected_slots: SlotSet,
     /// When further holders are asked.
     pub hedge: HedgePolicy,
     /// The reader's own answer to the query, with every entry listed and no fragment. It need not be
@@ -160,7 +165,10 @@ impl ReadQuorum {
         if let Some(page) = &quorum.own_page {
             quorum.answers.insert_listed_entries(page);
         } else if !options.has_single_lister {
-            quorum.request_parts(options.hedge.spare_count);
+            quorum.request_parts(
+                options.hedge.spare_count,
+                options.connected_slots - options.suspected,
+            );
         }
         quorum
     }
@@ -318,7 +326,23 @@ impl ReadQuorum {
 
     /// Asks a read quorum and `spare_count` more, each for a part of the entries. Each part is asked
     /// of one holder more than there are spares, so that any 10 answers have all parts.
-    fn request_parts(&mut self, spare_count: usize) {
+    ///
+    /// The `connected` holders answer long before any that must be dialled, so they get all parts. An answer
+    /// with entries would also take a new connection one more round trip, for its credit.
+    fn request_parts(&mut self, spare_count: usize, connected: SlotSet) {
+        self.unasked_slots.make_contiguous().sort_by_key(|index| !connected.contains(*index));
+        let lister_count = (connected - self.omitted).len();
+        if (MIN_LISTER_COUNT..LISTING_PART_COUNT + spare_count).contains(&lister_count) {
+            let mut parts = vec![SlotSet::EMPTY; lister_count];
+            for index in 0..LISTING_PART_COUNT * (spare_count + 1) {
+                parts[index % lister_count].insert(index / (spare_count + 1));
+            }
+            for parts in parts {
+                let slot_index = self.unasked_slots.pop_front().expect("each lister is ranked");
+                self.request_page(slot_index, parts);
+            }
+            return;
+        }
         for last_part in 0..LISTING_PART_COUNT + spare_count {
             let Some(slot_index) = self.unasked_slots.pop_front() else { return };
             let parts =

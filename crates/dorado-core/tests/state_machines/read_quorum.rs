@@ -43,16 +43,21 @@ fn start_read(spare_count: usize) -> ReadQuorum {
 }
 
 fn start_comparison(spare_count: usize, own_page: Option<Page>) -> ReadQuorum {
-    let options = ReadOptions {
+    let options = ReadOptions { own_page, ..create_options(spare_count) };
+    ReadQuorum::new(create_query(), PagePurpose::Read, options, Duration::ZERO)
+}
+
+fn create_options(spare_count: usize) -> ReadOptions {
+    ReadOptions {
+        connected_slots: SlotSet::EMPTY,
         ranked_slots: (0..SLOT_COUNT).collect(),
         has_single_lister: false,
         hedge: HedgePolicy { spare_count, min_delay: Duration::ZERO, max_delay: FAILURE_TIMEOUT },
-        own_page,
+        own_page: None,
         cached_segments: Vec::new(),
         accepts_referrals: true,
         suspected: SlotSet::EMPTY,
-    };
-    ReadQuorum::new(create_query(), PagePurpose::Read, options, Duration::ZERO)
+    }
 }
 
 /// Passes each request to `answer_request`. Returns the slots that were asked, and the first other action.
@@ -97,6 +102,24 @@ fn any_ten_of_eleven_answers_finish_in_one_round() {
             matches!(action, Some(ReadAction::Finish(slots)) if slots == expected),
             "{action:?}"
         );
+    }
+}
+
+#[test]
+fn connected_holders_list_all_entries_although_any_one_is_silent() {
+    for (connected_count, silent) in
+        (4..SLOT_COUNT).flat_map(|count| (0..count).map(move |index| (count, 13 - index)))
+    {
+        let connected_slots = select_range(SLOT_COUNT - connected_count..SLOT_COUNT);
+        let options = ReadOptions { connected_slots, ..create_options(1) };
+        let mut read = ReadQuorum::new(create_query(), PagePurpose::Read, options, Duration::ZERO);
+        read.request_all_slots();
+        let (asked, action) = run_read(&mut read, |index, content| {
+            assert!(connected_slots.contains(index) || content.listed_parts.is_empty(), "{index}");
+            (index != silent).then(|| create_answer(1, content))
+        });
+        assert_eq!(asked.len(), SLOT_COUNT);
+        assert!(matches!(action, Some(ReadAction::Finish(_))), "{action:?}");
     }
 }
 

@@ -12,6 +12,7 @@ use dorado_core::{
     region::Role,
     resolve::{Answers, KnownSegment},
 };
+use dorado_net::PathKind;
 use futures::{
     FutureExt, StreamExt,
     future::{self, Either, select},
@@ -96,7 +97,11 @@ pub async fn collect_answers(
     let accepts_referrals = options.cached.is_some();
     let PageOptions { required_slots, fragment_limit, .. } = options;
     let cached = options.cached.unwrap_or_default();
+    let asks_all_slots = fragment_limit.is_some_and(|limit| limit < usize::MAX);
     let options = ReadOptions {
+        connected_slots: SlotSet::from_predicate(|index| {
+            asks_all_slots && ring.rpc.find_path(get_peer(index)) == Some(PathKind::Direct)
+        }),
         has_single_lister: purpose != PagePurpose::Read
             || get_peer(options.ranked_slots[0]) == ring.get_id(),
         ranked_slots: options.ranked_slots,
@@ -111,7 +116,7 @@ pub async fn collect_answers(
     let start = ring.runtime.now();
     let mut read = ReadQuorum::new(query.clone(), purpose, options, start);
     read.require_slots(required_slots);
-    if fragment_limit.is_some_and(|limit| limit < usize::MAX) {
+    if asks_all_slots {
         read.request_all_slots();
     }
     let mut holders = HolderReports::default();
