@@ -182,16 +182,20 @@ impl SourceSpeeds {
             let free_rate = free_rate.or_else(find_published_rate);
             let free_rate = free_rate.map_or(f64::INFINITY, |rate| rate.max(1) as f64);
             let path = ring.rpc.find_path(source.holder.id);
-            // The response time of any other holder also shows its queue.
-            let round_trip = (index >= SLOT_COUNT
-                || holders.dialled_slots.contains(source.fragment_index))
-            .then(|| ring.rpc.find_round_trip(source.holder.id))
-            .flatten();
-            let latency = match (answer, round_trip, path) {
-                (Some((latency, _)), ..) => round_trip.unwrap_or(*latency),
-                (_, Some(round_trip), _) => round_trip.mul_f64(UNANSWERED_LATENCY_FACTOR),
-                (.., Some(PathKind::Direct)) => slowest_latency.mul_f64(UNANSWERED_LATENCY_FACTOR),
-                _ => slowest_latency.mul_f64(INDIRECT_LATENCY_FACTOR),
+            // Only a holder that was connected has shown its queue, by its response time or its silence.
+            let has_shown_queue =
+                index < SLOT_COUNT && !holders.dialled_slots.contains(source.fragment_index);
+            let queue_latency = if has_shown_queue { slowest_latency } else { Duration::ZERO };
+            let latency = match (answer, ring.rpc.find_round_trip(source.holder.id)) {
+                (Some(_), Some(round_trip)) if !has_shown_queue => round_trip,
+                (Some((latency, _)), _) => *latency,
+                (None, Some(round_trip)) => {
+                    round_trip.max(queue_latency).mul_f64(UNANSWERED_LATENCY_FACTOR)
+                }
+                (None, None) if path == Some(PathKind::Direct) => {
+                    slowest_latency.mul_f64(UNANSWERED_LATENCY_FACTOR)
+                }
+                (None, None) => slowest_latency.mul_f64(INDIRECT_LATENCY_FACTOR),
             };
             let free_rate = match path {
                 Some(PathKind::Relayed) => free_rate.min(usual_rate * RELAYED_RATE_FRACTION),
