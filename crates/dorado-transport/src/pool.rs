@@ -553,7 +553,7 @@ impl Pool {
 
     /// Returns the ids of the connections with the latest foreground calls, which are not evicted. A read
     /// leaves a holder's connection idle from its answer until the quorum, and then requests blocks on it.
-    /// They are at most two thirds of the limit, so that other dials and accepted sockets find room.
+    /// They are at most 4/5 of the idle limit, so that other dials and accepted sockets find room.
     fn list_reserved_connections(&self) -> Vec<u64> {
         let mut calls: Vec<_> = (self.entries.iter())
             .filter(|(_, entry)| !entry.is_draining)
@@ -561,7 +561,7 @@ impl Pool {
             .filter(|(Reverse(time), _)| time.elapsed() < RESERVATION_DURATION)
             .collect();
         calls.sort_unstable();
-        let max_count = (self.limits.foreground_count * 2 / 3).min(MAX_RESERVED_COUNT);
+        let max_count = (self.limits.idle_count * 4 / 5).min(MAX_RESERVED_COUNT);
         calls.into_iter().take(max_count).map(|(_, id)| id).collect()
     }
 

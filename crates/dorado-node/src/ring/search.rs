@@ -33,11 +33,11 @@ impl Ring {
         let mut cached = Vec::new();
         // A client waits for a first lookup. One of the peers that have the descriptor is probably
         // connected or without a NAT, and most of them are holders, which the client dials next.
-        let mut concurrent_count =
-            if lookup.known_epoch == 0 { PUBLICATION_COUNT } else { CONCURRENT_QUERY_COUNT };
+        let min_count = if lookup.known_epoch == 0 { PUBLICATION_COUNT } else { 0 };
+        let mut concurrent_count = CONCURRENT_QUERY_COUNT;
         let mut hop_count = 0;
         while !is_found() {
-            while queries.len() < concurrent_count
+            while queries.len() < concurrent_count.max(min_count)
                 && let Some(contact) = search.take_next(|peer| self.is_suspected(peer))
             {
                 let query = self.send_control(contact, lookup.clone());
