@@ -118,7 +118,8 @@ fn blocks_arrive_while_the_quorum_is_late_and_the_quorum_still_decides_the_versi
             cluster.sleep(Duration::from_millis(60)).await;
             put_value(cluster, 0, &format!("{KEY}/0007")).await
         };
-        let (scanned_keys, _) = futures::join!(scan_all(cluster, reader), overwrite_key);
+        let (scanned_keys, _) =
+            futures::future::join(scan_all(cluster, reader), overwrite_key).await;
         assert_eq!(scanned_keys, keys);
         let [early_bytes, late_bytes] = *received_bytes.lock();
         assert!(early_bytes > 1_500_000 && late_bytes < 600_000, "{early_bytes}, {late_bytes}");
