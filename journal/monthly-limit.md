@@ -25,6 +25,9 @@ A peer with a limit of 60 MB among 30 others, under 25 puts of 100 KB a second w
 kills and three restarts. All 3,809 acknowledged values were right. Each kill added 1.9 MB that was never sent. So small a limit is left mostly unused,
 because a third of it is set aside for the traffic during the handoff.
 
+A machine without a clock battery can start in an earlier month. The saved month followed that clock, so its correction looked like a new month,
+and reset the totals. The month now follows an earlier clock only after an hour of uptime. Never following it would let one fast clock prevent every reset.
+
 ## Forwarding
 
 The HTTP client resolves names on the runtime's blocking threads, of which a peer has 4 for its disk. A hung resolver

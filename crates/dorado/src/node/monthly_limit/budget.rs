@@ -1,5 +1,7 @@
 //! What a peer does at each level of its monthly traffic. It does no I/O.
 
+use std::time::Duration;
+
 use jiff::{Timestamp, ToSpan, tz::TimeZone};
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +13,8 @@ const PACE_SLACK: f64 = 0.05;
 const HANDOFF_SECONDS: f64 = 600.0;
 /// 2026-01. A peer with an earlier time has not set its clock.
 const MIN_SET_MONTH: i32 = 2026 * 12;
+/// The uptime after which the saved month counts as wrong, if the clock still has an earlier one.
+const CLOCK_SYNC_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// A later variant uses less traffic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,12 +58,14 @@ impl MonthlyUsage {
         MonthlyUsage { used_bytes, ..MonthlyUsage::new(time) }
     }
 
-    /// Starts new totals in a later month. A clock that goes back keeps the totals.
-    pub fn update_month(&mut self, time: Timestamp) {
+    /// Starts new totals in a later month. A clock that goes back keeps the totals. Soon after the start it
+    /// also keeps their month, because the correction of that clock would otherwise reset them.
+    pub fn update_month(&mut self, time: Timestamp, uptime: Duration) {
         match find_month(time).0 {
             ..MIN_SET_MONTH => {}
             month if month > self.month => *self = MonthlyUsage::new(time),
-            month => self.month = month,
+            month if uptime >= CLOCK_SYNC_TIMEOUT => self.month = month,
+            _ => {}
         }
     }
 
@@ -124,10 +130,25 @@ mod tests {
     fn only_a_later_month_resets_the_totals() {
         let mut usage =
             MonthlyUsage { used_bytes: GB, ..MonthlyUsage::new(parse_date("2027-12-05")) };
-        for (date, expected_bytes) in
-            [("2027-12-31", GB), ("1970-01-01", GB), ("2027-12-06", GB), ("2028-01-01", 0)]
-        {
-            usage.update_month(parse_date(date));
+        for (date, expected_bytes) in [
+            ("2027-12-31", GB),
+            ("1970-01-01", GB),
+            ("2027-12-06", GB),
+            ("2027-03-01", GB),
+            ("2027-12-07", GB),
+            ("2028-01-01", 0),
+        ] {
+            usage.update_month(parse_date(date), Duration::ZERO);
+            assert_eq!(usage.used_bytes, expected_bytes, "{date}");
+        }
+    }
+
+    #[test]
+    fn month_of_a_fast_clock_does_not_prevent_the_next_reset() {
+        let mut usage =
+            MonthlyUsage { used_bytes: GB, ..MonthlyUsage::new(parse_date("2036-01-01")) };
+        for (date, expected_bytes) in [("2027-12-31", GB), ("2028-01-01", 0)] {
+            usage.update_month(parse_date(date), CLOCK_SYNC_TIMEOUT);
             assert_eq!(usage.used_bytes, expected_bytes, "{date}");
         }
     }

@@ -61,6 +61,7 @@ pub struct MonthlyLimit {
     /// The transport's count that `usage` includes.
     counted_bytes: u64,
     pending_save: Option<JoinHandle<()>>,
+    start_time: Instant,
 }
 
 impl MonthlyLimit {
@@ -78,8 +79,16 @@ impl MonthlyLimit {
             MonthlyUsage::estimate_at_even_pace(limit_bytes, now)
         });
         let mut usage = saved_usage;
-        usage.update_month(now);
-        MonthlyLimit { limit_bytes, path, usage, saved_usage, counted_bytes: 0, pending_save: None }
+        usage.update_month(now, Duration::ZERO);
+        MonthlyLimit {
+            limit_bytes,
+            path,
+            usage,
+            saved_usage,
+            counted_bytes: 0,
+            pending_save: None,
+            start_time: Instant::now(),
+        }
     }
 
     /// Returns true if the peer must not connect to others.
@@ -91,7 +100,7 @@ impl MonthlyLimit {
     fn count_traffic(&mut self, switch: &TransportSwitch) -> u64 {
         let total_bytes = switch.get_link_bytes();
         let new_bytes = total_bytes - std::mem::replace(&mut self.counted_bytes, total_bytes);
-        self.usage.update_month(Timestamp::now());
+        self.usage.update_month(Timestamp::now(), self.start_time.elapsed());
         self.usage.used_bytes += new_bytes;
         new_bytes
     }
