@@ -3,13 +3,14 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use dorado_client::{Client, Station, Timestamp};
+use dorado_client::{Client, ScanParameters, Station, Timestamp};
 use dorado_core::{
     packing,
     retention::RetentionPolicy,
     station_limits::{StationLimits, WriteRate},
 };
 use dorado_net::RootKey;
+use dorado_readings::split_reading_key;
 use dorado_tables::export::escape_for_terminal;
 
 use super::{NetworkDirectory, OnlineNetwork};
@@ -111,6 +112,21 @@ pub(super) async fn fetch_policy(client: &Client) -> anyhow::Result<RetentionPol
     })
 }
 
+/// Returns false if `station` has no reading. The list of stations gives no time for such a prefix,
+/// but also for one whose keys are unreadable, or whose readings follow many other keys.
+async fn may_have_readings(client: &Client, station: &str) -> anyhow::Result<bool> {
+    // A time starts with a digit, and `:` follows the digits.
+    let (start, end) = (Some(format!("{station}/0")), Some(format!("{station}/:")));
+    let parameters = ScanParameters { start, end, keys_only: true, ..ScanParameters::default() };
+    let mut scan = client.scan(&parameters).await?;
+    while let Some(record) = scan.read_record().await? {
+        if split_reading_key(&record.key).is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(!scan.finish().await?.complete)
+}
+
 /// Prints each station that has a reading older than its period, and their number.
 async fn print_deletions(client: &Client, policy: &RetentionPolicy) -> anyhow::Result<()> {
     let now = Timestamp::now();
@@ -120,6 +136,11 @@ async fn print_deletions(client: &Client, policy: &RetentionPolicy) -> anyhow::R
     while let Some(start) = next_key {
         let page = client.list_stations(&start).await?;
         for Station { station, first_time, last_time, .. } in &page.stations {
+            // On an incomplete page, each further scan could take a timeout.
+            let has_no_times = first_time.is_none() && last_time.is_none();
+            if has_no_times && page.complete && !may_have_readings(client, station).await? {
+                continue;
+            }
             station_count += 1;
             unknown_stations.remove(station);
             let get_cutoff = |period_s| {

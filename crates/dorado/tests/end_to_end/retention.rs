@@ -49,6 +49,26 @@ async fn policy_deletes_old_readings_only_once_it_is_confirmed() {
     cluster.run_dorado("scan --station a").await.assert_exit(0, "may have expired");
 }
 
+#[tokio::test]
+async fn dry_run_counts_only_prefixes_with_readings() {
+    let cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let client = cluster.create_client(0);
+    // The list of stations stops its search for a reading after 129 other keys.
+    let other_keys = (0..130).flat_map(|index| [0, 2021].map(|year| format!("b/{year}-{index}")));
+    let keys = [format!("a/{OLD_TIME}"), format!("b/{OLD_TIME}"), "notes/first".into()];
+    for key in other_keys.chain(keys).chain(["reports/2020".into()]) {
+        client.put(&key, "1").await.unwrap();
+    }
+    let run = async |flags: &str| cluster.run_dorado(&format!("network retention {flags}")).await;
+
+    let text = run("set 30d --dry-run").await.assert_success();
+    for expected in ["a loses ALL readings", "b loses any readings before", "2 of 2 stations"] {
+        assert!(text.contains(expected), "{text}");
+    }
+    let output = run("set 1d --station notes --dry-run").await;
+    output.assert_exit(0, "no readings of station \"notes\"");
+}
+
 /// Returns the first `restored_count` peers to their backups, and accepts that restore.
 async fn restore_and_accept(cluster: &mut Cluster, restored_count: usize) {
     cluster.kill_peers(0..14).await;
