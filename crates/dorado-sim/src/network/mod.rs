@@ -174,6 +174,11 @@ impl Network {
         self.state.lock().hosts[index].uplink.bytes_per_second = bytes_per_second;
     }
 
+    /// Changes the bandwidth to host `index`.
+    pub fn set_downlink(&self, index: usize, bytes_per_second: u64) {
+        self.state.lock().hosts[index].downlink.bytes_per_second = bytes_per_second;
+    }
+
     /// Binds `process` to host `index`, and returns its transport.
     pub(crate) fn attach_process(
         self: &Arc<Self>,
