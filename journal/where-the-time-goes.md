@@ -9,3 +9,62 @@ One machine with 32 cores carries about 70 peers on shaped links, its testbed ha
 
 On one machine, 40 peers carried a twenty-fifth of the whole load of `small` on 12 cores, with a scan p99 of 51 ms. That predicts 300 cores for all of it, and virtual machines have cost 2 to 3 times
 their prediction. So the second question gets 100 machines of 8 cores.
+
+## Method
+
+Each run has 1,000 peers, 10 on each of 100 virtual machines, ranges of 4 MB, sessions of 3 hours, and stations that write through their own peers. Each is a single run of the
+[`multi-host` steps](../docs/testing/many-machines.md), and counts first attempts. The machines had other tenants, their processors differ by up to a factor of 2, and their
+traffic passed through tunnels that used their cores. Every 10 s, each machine recorded `/proc/stat`, `/proc/diskstats`, each process's CPU time and each peer's status.
+
+There are no NATs and no unequal links here, so `home` is the nearest setting to `field` that runs at this size. No run had a wrong answer.
+
+The limit of a scan on home links is 3 round trips to find and reach the holders (240 ms), and its bytes at the reader's 100 Mbit/s: 0.35 s for `small` and 0.41 s for `large`.
+
+## Before the changes
+
+`small` at b6819204, on home links and 200 cores, in the second 40 s at the design load. The three figures of a cell are for the median, the 90th percentile and the last.
+
+| Phase | Limit | Half, 90%, last | Where the time went | Why the last were last |
+| --- | --- | --- | --- | --- |
+| Preload of 1.25 GB, by machine | 60 s, its ramp. The uplinks need 2 s. | 176, 206, 221 s | Uplinks 4%, 12%, 37% used. CPUs 67%, 88%, 98%. Writers waited for back-pressure, while 55 epochs a second spread the ranges. | They waited for others: the five busiest uplinks were of peers with over 20 slots, where the median had 3. |
+| Settling | | 50 s after the last write | | |
+| Scan, by request | 0.35 s | 0.62, 0.88 s, p99 1.47 s | Median: lookup 80 ms, connections 86, waiting for responses 356, transfer 38, decoding 60. Slowest 1%: 64, 239, 1,001, 160, 309. | Slower machines. Through the tenth whose hosts withheld the most CPU (39%), the 90th percentile was 1.21 s, against 0.76 s through the better half (3%). |
+| Write, by request | 0.16 s, two round trips | 0.18, 0.23 s, p99 0.48 s | Round trips | |
+| Machines during the load | | | Computing 21%, 25%, 32%. Kernel and tunnels 30%, 36%, 40%. Withheld by the host 7%, 25%, 58%. Disk busy 17%, 35%, 57%. Uplinks 6%, 14%, 51%. | |
+
+The peers mostly waited, for round trips: a scan took 4.5 of them after its connections were open, and opened 11 connections. That led to
+[one step for small values](scan-small-values.md), and to overlapping the steps of a cold scan.
+
+### Twice the load collapsed
+
+| Load | Scans complete | Writes acknowledged | CPUs | Dials a second |
+| --- | --- | --- | --- | --- |
+| 1 | 100% | 100% | 60% | 1,400 |
+| 2 | 62% | 64% | 92%, then 100% | 3,500, then 9,600 |
+| 4 | 3% | 0.3% | 100% | 13,600 |
+
+The uplinks were 5% used, so this is the limit of a fifth of a core for each peer, of which the peers got a third. But goodput should have stayed near its peak, and did not.
+A holder refuses a request only after its handshake, and each coordinator sees too few requests to learn that all holders are overloaded. So a refused scan still costs 11 handshakes, and its retry 11 more.
+This is not fixed. It needs requests that travel over open connections, as forwarded reads would.
+
+## The whole load
+
+`small` at 23a1acc5, on unlimited links and 800 cores, in steps of 20 s. The whole load is 40. The preload ended after 62, 74 and 75 s.
+
+| Load | Scans/s | Scan p50, p90, p99 | Scans complete | Writes acknowledged | Peers' cores | Disk busy | Syncs/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5 | 625 | 94, 232, 668 ms | 100% | 100% | | | |
+| 10 | 1,250 | 80, 263, 1,604 ms | 100% | 99.3% | 119 | 74%, 93%, 96% | 135,000 |
+| 20 | 2,500 | 83, 299, 3,894 ms | 99.6% | 98.8% | 181 | 86%, 93%, 96% | 203,000 |
+| 30 | 3,750 | 189, 1,003 ms, infinite | 96.6% | 87.8% | | | |
+| 40 | 5,000 | Infinite | 46% | 77% | 291 | 87%, 93%, 95% | 180,000 |
+
+The goal, a p99 of 250 ms at 40, is missed at every step, and the run is invalid. What stands in the way:
+
+| Obstacle | Measurement |
+| --- | --- |
+| Slow machines | At load 10, hosts withheld 18%, 56% and 69% of the CPU time. Scans through the worst tenth had a median of 345 ms, and those through the better half 66 ms. A scan can avoid 3 slow holders, but not its own peer. |
+| Syncs | The disks gave about 2,300 a second each, so 230,000 in all. A write took 18 at load 10, and the whole load would need 420,000 without spares, unless commits are shared. |
+| One peer for the busiest station | It sends 1,900 writes a second at load 40, and its peer runs 111 at once. That fails above 58 ms a write, which was the median. One machine had 3 in 4 of the failed writes at load 20, and all at load 10. |
+| Readers that preempt each other | 11,544 scans were incomplete because "other writes of its key are in progress". An independent tester found the same livelock among 30 peers. |
+| CPU | Peers, kernel and tunnels used 62% of the median machine at load 40. The profile is flat: the allocator has 4% of a machine, copying 2%, and nothing else of the peer over 1.2%. |
