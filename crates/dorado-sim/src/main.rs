@@ -147,6 +147,10 @@ fn run_seeds(arguments: &RunArguments) -> Summary {
         for seed in std::iter::from_fn(|| seeds.lock().next()) {
             let started = Instant::now();
             let report = run_seed(seed, &arguments.skip_faults);
+            if let Err(violation) = &report.result {
+                // The summary is lost if the run is killed.
+                eprintln!("seed {seed} failed: {}", violation.to_string().replace('\n', " "));
+            }
             let mut summary = summary.lock();
             summary.add_report(seed, report, started.elapsed());
             if arguments.stop_on_unsafe && summary.find_first_unsafe().is_some() {
