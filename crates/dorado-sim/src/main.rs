@@ -163,7 +163,11 @@ fn run_seeds(arguments: &RunArguments) -> Summary {
             }
         }
     };
-    thread::scope(|scope| (0..thread_count).for_each(|_| drop(scope.spawn(run_worker))));
+    // `--threads 1` starts no thread, which a build without atomic instructions requires.
+    thread::scope(|scope| {
+        (1..thread_count).for_each(|_| drop(scope.spawn(run_worker)));
+        run_worker();
+    });
     summary.into_inner()
 }
 

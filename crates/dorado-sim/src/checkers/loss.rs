@@ -59,9 +59,11 @@ pub async fn check_loss_recovery(
     }
     let surviving_rows = SurvivingRows::read_disks(cluster, returning_peers);
     // Half of the operators go key by key first. Some partitions have no probe key, so all end with the
-    // declaration of every lost range.
+    // declaration of every lost range. With silent holders each key costs the operator 2 to 4 request
+    // timeouts, so the ranges that remain after half of `timeout` are left to that declaration.
     if random.generate_bool(0.5) {
-        for key in recovery.list_probe_keys() {
+        let has_time = |_: &Key| cluster.get_time() + timeout / 2 < recovery.deadline;
+        for key in recovery.list_probe_keys().into_iter().take_while(has_time) {
             let restore_range = async || recovery.restore_range(&key, &declarations).await;
             recovery.retry_check("declaration", restore_range).await?;
         }
