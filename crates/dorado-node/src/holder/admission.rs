@@ -29,6 +29,14 @@ pub struct AdmissionState {
     copy_end_time: Instant,
     /// The recent requests for admission, oldest first.
     writers: VecDeque<(PeerId, Rectangle, Instant)>,
+    refusal_series: Option<RefusalSeries>,
+}
+
+/// Requests for admission that were refused for lack of space, between which no slot moved away.
+struct RefusalSeries {
+    start_time: Instant,
+    last_time: Instant,
+    last_load_bytes: u64,
 }
 
 impl Holder {
@@ -130,9 +138,13 @@ impl Holder {
         let space_bytes = self.measure_client_space();
         if space_bytes < required_bytes {
             self.record_space_refusal(required_bytes);
-            let SpareBudget { share_bytes, slot_limit_bytes, .. } = self.get_spare_budget();
+            let SpareBudget { load_bytes, share_bytes, slot_limit_bytes, .. } =
+                self.get_spare_budget();
             let slot_bytes = estimate_slot_bytes(&summary).max(required_bytes);
-            let is_temporary = self.ring.get_table().estimate_peer_count() > SLOT_COUNT
+            // The mean load does not show whether the peers with space can take these slots.
+            let is_temporary = self.extend_refusal_series(load_bytes)
+                < self.timing.space_refusal_lifetime
+                && self.ring.get_table().estimate_peer_count() > SLOT_COUNT
                 && can_rebalance(share_bytes, slot_limit_bytes, slot_bytes);
             return Ok(if is_temporary { Admission::Rebalancing } else { Admission::Full });
         }
@@ -146,6 +158,21 @@ impl Holder {
             0 => Admission::Backlogged,
             free_bytes => Admission::Granted(free_bytes.min(space_bytes) / writer_count),
         })
+    }
+
+    /// Records a refusal at `load_bytes`. Returns for how long the refusals have gone on while the load
+    /// has not fallen.
+    fn extend_refusal_series(&self, load_bytes: u64) -> Duration {
+        let now = self.runtime.now();
+        let mut state = self.admission.lock();
+        let continued = state.refusal_series.take().filter(|series| {
+            load_bytes >= series.last_load_bytes
+                && now < series.last_time + self.timing.space_refusal_lifetime
+        });
+        let start_time = continued.map_or(now, |series| series.start_time);
+        state.refusal_series =
+            Some(RefusalSeries { start_time, last_time: now, last_load_bytes: load_bytes });
+        now.saturating_sub(start_time)
     }
 
     /// Returns the number of recent pairs of a writer and a range, including this one.

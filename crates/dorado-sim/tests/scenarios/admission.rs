@@ -237,3 +237,35 @@ fn network_without_spares_stores_more_values() {
         delete_keys(cluster, keys).await;
     });
 }
+
+/// The mean load is half of the limit, which once made the holders answer for ever that slots are moving.
+#[test]
+fn range_whose_slots_cannot_move_reports_that_it_is_full() {
+    run_script(build_limited_options(500_000), async |cluster| {
+        cluster.start_network(SLOT_COUNT).await.unwrap();
+        for _ in 0..SLOT_COUNT {
+            let peer = cluster.add_peer(LinkOptions::default());
+            block_placement(cluster, peer);
+            wait_until_ready(cluster, peer).await;
+        }
+        let mut keys = Vec::new();
+        let mut first_delay_time = None;
+        let error = loop {
+            let write = build_large_write(cluster, "load", keys.len());
+            match cluster.write(0, write.clone()).await {
+                Ok(_) => keys.push(write.key),
+                Err(error) if error == RequestError::Backlogged.into() => {
+                    let start_time = *first_delay_time.get_or_insert(cluster.get_time());
+                    let duration = cluster.get_time() - start_time;
+                    assert!(duration < 100 * FAILURE_TIMEOUT, "backlogged for {duration:?}");
+                }
+                // Fragments that were sent without a grant are refused by the holders themselves.
+                Err(_) if first_delay_time.is_none() => {}
+                Err(error) => break error.to_string(),
+            }
+            assert!(cluster.get_time() < STEP_TIMEOUT, "no put was backlogged");
+        };
+        assert!(error.contains("is full"), "{error}");
+        delete_keys(cluster, keys).await;
+    });
+}
