@@ -182,7 +182,7 @@ fn put_that_holders_refuse_has_no_effect_and_a_batch_waits_for_them() {
             cluster.write_with_timeout(index % 14, create_write(key.clone()), TIMEOUT * 10)
         });
         let batch = cluster.write_batch(0, ["a", "b"].map(|key| create_write(key.into())).into());
-        let (results, batch_results) = futures::join!(join_all(puts), batch);
+        let (results, batch_results) = futures::future::join(join_all(puts), batch).await;
         assert!(batch_results.unwrap().iter().all(Result::is_ok));
 
         let mut acknowledged_keys = Vec::new();
