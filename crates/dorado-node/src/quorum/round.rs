@@ -237,7 +237,10 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         }
         if (self.answered - recent).into_iter().any(|index| self.answer_times[index].is_some()) {
             self.max_answer_age *= 2;
-            self.progress.iter().for_each(Progress::record_chunk);
+            // Each attempt of a preempted write repeats these steps, and would restart its timeout.
+            if self.operation.record_answer_age(self.action, self.max_answer_age) {
+                self.progress.iter().for_each(Progress::record_chunk);
+            }
         }
         let expired = std::mem::replace(&mut self.answered, recent) - recent;
         self.report_blocking_reason();

@@ -1,6 +1,6 @@
 //! The timeout of one client request or maintenance job, and the reason that it reports.
 
-use std::{fmt, pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, fmt, pin::pin, sync::Arc, time::Duration};
 
 use dorado_core::{overload::Priority, quorum::SLOT_COUNT};
 use dorado_net::{Progress, REVOKED_REASON, TrafficClass};
@@ -127,6 +127,8 @@ pub struct Operation {
     is_revoked: bool,
     /// The last chunk count that was seen, and when it was first seen.
     last_progress: Mutex<(u64, Instant)>,
+    /// Each action of a round, with each age to which such a round has let its answers count.
+    answer_ages: Mutex<BTreeSet<(&'static str, Duration)>>,
 }
 
 impl Operation {
@@ -140,6 +142,7 @@ impl Operation {
             blocking_reason: Mutex::default(),
             is_revoked: rpc.get_revocation_refusal().is_some(),
             last_progress: Mutex::new((0, rpc.runtime.now())),
+            answer_ages: Mutex::default(),
         }
     }
 
@@ -171,8 +174,14 @@ impl Operation {
             progress: self.progress.clone(),
             blocking_reason: Mutex::default(),
             last_progress: Mutex::new(self.observe_progress()),
+            answer_ages: Mutex::default(),
             ..*self
         }
+    }
+
+    /// Records that a round for `action` allows answers of `max_age`. Returns false if an earlier one did.
+    pub fn record_answer_age(&self, action: &'static str, max_age: Duration) -> bool {
+        self.answer_ages.lock().insert((action, max_age))
     }
 
     pub fn get_blocking_reason(&self) -> BlockingReason {

@@ -1,10 +1,12 @@
 //! The progress and the cost of writers of one key.
 
+use std::pin::pin;
+
 use dorado_core::register::MAX_PROMISE_COUNT;
 use dorado_node::{Condition, RequestError, WriteRequest};
 use futures::{
     FutureExt,
-    future::{join, join_all},
+    future::{Either, join, join_all, select},
 };
 
 use crate::fixture::*;
@@ -204,5 +206,34 @@ fn put_is_the_successor_of_its_base_only() {
         let (result, successor) = join(put_if(late_writer, base), replace_base).await;
         assert!(result.is_err(), "a put is taken for the base of its competitor's successor");
         assert_eq!(get_version(cluster, writer).await, Ok(Some(successor)));
+    });
+}
+
+/// The answers of the fast holders expire in each attempt, which once counted as progress every time.
+#[test]
+fn preempted_delete_with_three_slow_holders_ends_at_its_timeout() {
+    run_on_range(16, async |cluster, holders, others| {
+        put_values(cluster, 0, 4, 100).await;
+        put_value(cluster, 0, KEY).await;
+        let (writer, slow_holders) = (others[0], holders[..3].to_vec());
+        cluster.get_network().add_filter(move |message| {
+            match message.source == writer && slow_holders.contains(&message.target) {
+                true => Verdict::Delay(FAILURE_TIMEOUT / 3),
+                false => Verdict::Deliver,
+            }
+        });
+        let preempt_writer = async {
+            loop {
+                let write = build_put(cluster, KEY);
+                let request = WriteRequest { write, condition: Condition::IsAbsent };
+                drop(cluster.write(others[1], request).await);
+            }
+        };
+        let (start_time, timeout) = (cluster.get_time(), cluster.get_options().request_timeout);
+        let delete = cluster.write(writer, Write { key: KEY.into(), value: None });
+        let Either::Left((result, _)) = select(pin!(delete), pin!(preempt_writer)).await;
+        assert!(result.is_err(), "the delete was not preempted: {result:?}");
+        let duration = cluster.get_time() - start_time;
+        assert!(duration < 2 * timeout, "the delete took {duration:?}");
     });
 }
