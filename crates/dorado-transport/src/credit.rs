@@ -33,9 +33,6 @@ const FOREGROUND_WINDOW_SECONDS: f64 = 0.007;
 /// The same on a relayed connection, whose round trip is twice as long. It is time at the limit within
 /// one machine, and on a connection that carries relayed messages, whose lengths it cannot see.
 const WIDE_WINDOW_SECONDS: f64 = 0.02;
-/// The credit of a long transfer exceeds the window by at most this multiple of its received bytes. From
-/// the smallest window, the 200 KB of one slot then take 3 round trips, and with a factor of 1 they take 4.
-const TRANSFER_GROWTH_FACTOR: usize = 2;
 /// The round trip of a connection before its first answer.
 const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(80);
 /// A datagram frame of this length is part of a relayed message, not of a handshake.
@@ -181,7 +178,7 @@ impl CreditIssuer {
         // The first sender of a read would otherwise get the shares of those that are about to start.
         self.max_transfer_bytes = (downlink.compute_share_bytes(round_trip))
             .saturating_sub(window_bytes as usize)
-            .min(TRANSFER_GROWTH_FACTOR * *received_bytes);
+            .min(*received_bytes);
     }
 
     /// Appends a `Credit` header to `signals` for each class that needs credit and can be paid for.

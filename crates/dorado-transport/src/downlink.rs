@@ -72,13 +72,7 @@ impl ArrivalMeter {
         self.samples[0] = self.sample_bytes as f64 / elapsed.as_secs_f64();
         (self.sample_started_at, self.sample_bytes) = (now, 0);
         let rate = self.samples.into_iter().fold(self.limit, f64::min);
-        // Senders that wait for credit arrive in bursts, whose gaps say nothing about the link.
-        let is_below_estimate = self.samples.iter().all(|sample| *sample < self.estimate);
-        let decay = if sender_count >= MIN_SENDER_COUNT && rate > 0.0 && is_below_estimate {
-            DECAY
-        } else {
-            1.0
-        };
+        let decay = if sender_count >= MIN_SENDER_COUNT && rate > 0.0 { DECAY } else { 1.0 };
         self.estimate = rate.max(decay * self.estimate);
         tracing::trace!(self.estimate, rate, sender_count, "sampled the downlink");
     }
