@@ -27,7 +27,7 @@ more between runs than between commits, so each change is judged by the step tha
 | A source's latency is its connection's round trip, without its dial | Not measured alone. A holder that answered at 500 ms counted as 500 ms away, so it was neither chosen nor hedged in time. |
 | A scan with a limit reads the next range while the values of this one arrive | Not measured alone. By calculation it saves that range's lookup and quorum, 90 to 500 ms. |
 | QUIC stays in the race during TCP's TLS handshake, dial-backs get QUIC slots, and a lost first packet is resent after 0.3 s, not 1 s | Not measured alone. On a busy machine many dials missed the 15 ms and got TCP's slow start. |
-| Only connected holders list entries | See below. It applies to pages of more than 32 entries. |
+| Only connected holders list entries | Within the noise: `small` had a p99 of 1,583 ms without it and 1,556 with it, and a cold median of 1,064 and 1,061. It applies to pages of more than 32 entries. |
 
 ## Result
 
@@ -40,6 +40,19 @@ A quiet machine with 32 cores, 70 peers at the design load, seed 1, one run each
 | `home`, `large` | 570, 1,044 | 553, 878 | 841, 1,209 | 757, 900 |
 
 The `small` run after the changes was invalid, because a move was in progress 5 s after its load. Every goal of `field` is still missed.
+
+## Faster growth of credit, which lost
+
+ea265c84 let a transfer's credit grow by twice its received bytes, and kept the downlink's estimate through bursts. 2ab43ccb removed it. These are single
+runs in `field` that shared the machine with a second run, which inflates `large`, so they compare only with each other.
+
+| | Without | With |
+| --- | --- | --- |
+| `large`: p50, p99, cold p99, ms | 1,027, 2,729, 2,963 | 960, 2,726, 3,404 |
+| `small`: p50, p99, ms | 520, 1,556 | 577, 1,704 |
+| Packets that downlinks of 25 Mbit/s dropped, `large` | 1.3% | 3.4% |
+
+With seed 2, `large` had a p99 of 3,975 ms without it beside a second run, and 2,245 ms with it alone.
 
 ## What remains
 
