@@ -63,3 +63,27 @@ The first version of that rule also protected the files of a killed run, so that
 
 A scan reports one expiry time, the latest of its stations. The mirror could read each station's period, but a period may have been lengthened since the expiry, and a wrong guess would remove the only copy.
 So it keeps such rows, which is a known issue.
+
+## One expiry time for a whole chunk
+
+The known issue above was wider than its test. With one station on a short period, an independent tester's run kept 74 deleted rows of other stations, with exit code 0.
+
+| Option | Verdict |
+| --- | --- |
+| Read each station's period from the policy | Not built, for the reason above. |
+| List the cutoffs in the summary of a scan | Not built. A scan of all keys would list a step for each range. |
+| Return them with the digest | Not built. A digest may end before its chunk, and its fallback is a scan. |
+| Scan the keys of each station that has a file from before the chunk's expiry time | Chosen. It needs no change of the peer. A cutoff never decreases, so the later scan gives no lower time than the first. |
+
+`/v1/readings` had the opposite error. A station whose readings had all expired was not listed, so a question about all stations named no expiry. The listing now reports it.
+
+## `unavailable clear` removed the only copy
+
+The tombstone of a cleared key looked like a delete. It has the next write id after the value's, but a purge removes that evidence before the next night.
+A clear now first records a closed loss of its one key, as `close-loss` does for an interval.
+
+- A record of the whole range would need fewer epochs. But a table that overlaps a closed loss needs `allow_losses`, so every station of the range would pay for one key.
+- Holders unite the requests of one epoch, so concurrent clears share their epochs.
+- The mirror knows a loss by its time. If the range has a record with a future date, the new one is dated a second after it.
+
+A search by region had a related gap: it read each entry with a get, which names no closed loss. An absent entry is now scanned.

@@ -145,9 +145,6 @@ def test_mirror_keeps_expired_readings(private_cluster: LocalCluster, tmp_path: 
     assert run_mirror(private_cluster, directory, "--prune") == {"removed": 3}
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a scan has one expiry time for all its stations"
-)
 def test_mirror_removes_a_deleted_reading_beside_an_expired_station(
     private_cluster: LocalCluster, tmp_path: Path
 ) -> None:
@@ -157,6 +154,9 @@ def test_mirror_removes_a_deleted_reading_beside_an_expired_station(
     run_mirror(private_cluster, directory)
     run_command(private_cluster, "network", "retention", "set", "30d", "--station", "b", "--yes")
     wait_until("station b has expired", lambda: len(read_values(private_cluster)) == 1)
+    # Station b is no longer listed, so only the listing shows its expiry.
+    assert "expired_before" in client.readings(aggregate="mean", every="day").attrs
+    assert "expired_before" not in client.readings(last="1d").attrs
     client.delete(KEYS[0])
     assert run_mirror(private_cluster, directory) == {"removed": 1, "kept": 1}
 

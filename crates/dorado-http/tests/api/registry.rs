@@ -1,6 +1,7 @@
 //! The station registry, and the selection of stations by region.
 
 use dorado_client::{Client, RegionQuery, StationDetails, StationPage};
+use dorado_core::registry_key::format_registry_key;
 use dorado_net::Scope;
 use futures::{StreamExt, future::join_all, stream};
 
@@ -163,5 +164,24 @@ async fn only_its_station_and_operators_change_an_entry() {
     {
         let response = send_request(&station, &format!("GET /v1/stations?{query}"), "").await;
         response.assert_error(400, "invalid_parameter", expected);
+    }
+}
+
+#[tokio::test]
+async fn region_names_the_closed_loss_of_an_entry_whose_index_key_remains() {
+    let cluster = Cluster::start().await;
+    let client = &cluster.get_client(0);
+    client.update_station("berlin", &create_details(52.52, 13.40)).await.unwrap();
+    client.delete(&format_registry_key("entry", "berlin")).await.unwrap();
+    let start = format_registry_key("entry", "b");
+    let end = format_registry_key("entry", "c");
+    let closure =
+        serde_json::json!({"start": start, "end": end, "generation": 0, "unix_time_s": 9});
+    let request_line = "POST /v1/admin/loss-closure?timeout_ms=60000";
+    assert_eq!(send_request(client, request_line, &closure.to_string()).await.status, 200);
+    for route in ["stations", "readings"] {
+        let request_line = format!("GET /v1/{route}?timeout_ms=60000&near=52.5,13.3&radius=50km");
+        let body = send_request(client, &request_line, "").await.parse_json();
+        assert_eq!(body["closed_losses"][0]["start"], start, "{body}");
     }
 }

@@ -135,7 +135,11 @@ impl Maintenance {
                 "{loss:?} does not cover the loss of {range:?}"
             )));
         }
-        task.state.lock().requested_closure = Some(loss);
+        // Concurrent requests, such as those for single keys, share one epoch and one record.
+        let requested = &mut task.state.lock().requested_closure;
+        let requested = requested.get_or_insert_with(|| loss.clone());
+        requested.interval = requested.interval.extend(&loss.interval);
+        requested.unix_time_s = requested.unix_time_s.max(loss.unix_time_s);
         Ok(())
     }
 }

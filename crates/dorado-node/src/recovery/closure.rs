@@ -72,6 +72,27 @@ impl Recovery {
         }
     }
 
+    /// Records `key` as a closed loss. An open loss of its range is recorded when that is closed.
+    pub(super) async fn record_lost_key(&self, key: &Key) -> Result<(), RequestError> {
+        let interval = KeyInterval::from_key(key);
+        let mut page = self.coordinator.list_ranges(interval.clone(), self.timeout).await?;
+        if let Some(gap) = page.unknown.pop() {
+            return Err(RequestError::Unavailable(gap.reason));
+        }
+        let range = page.ranges.iter().find(|range| range.rectangle.contains_key(key));
+        let descriptor = &range.expect("the ranges and the gaps cover the interval").descriptor;
+        if descriptor.has_open_loss {
+            return Ok(());
+        }
+        let now_s = self.ring.runtime.get_unix_time().as_secs().try_into().unwrap_or(u32::MAX);
+        // A record with a later date would include this one, and readers would see no new loss.
+        let latest_s = descriptor.closed_losses.iter().map(|loss| loss.unix_time_s).max();
+        let unix_time_s = latest_s.filter(|time_s| *time_s > now_s);
+        let unix_time_s = unix_time_s.map_or(now_s, |time_s| time_s.saturating_add(1));
+        let loss = ClosedLoss { interval: interval.clone(), unix_time_s };
+        self.record_closure(&loss, descriptor.get_generation(), interval, false).await.map(drop)
+    }
+
     /// Closes the open ranges of `loss`, and splits the one that reaches beyond its end. It deletes no key.
     /// Returns the first key that it has closed.
     pub(super) async fn close_merged_keys(

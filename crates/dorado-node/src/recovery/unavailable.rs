@@ -109,6 +109,8 @@ impl Recovery {
         Ok(keys)
     }
 
+    /// Records the loss of the value of `key`, and then deletes the key. Without the record, a copy of the
+    /// network could not tell the tombstone from an ordinary delete.
     pub async fn clear_unavailable_key(
         &self,
         key: Key,
@@ -120,18 +122,24 @@ impl Recovery {
             (None, Some(missing)) => return Err(RequestError::Unavailable(missing.reason)),
             (None, None) => return Err(RequestError::Rejected(format!("key {key:?} is absent"))),
         };
+        self.require_unavailable_version(&key, record.version).await?;
+        self.confirm_lost_values(vec![(key.clone(), record.version.write_id)]).await?;
+        self.record_lost_key(&key).await?;
         let version = self.choose_tombstone_version(&key, record.version);
+        self.require_unavailable_version(&key, record.version).await?;
+        self.coordinator.write_tombstone(key, version, authority, self.timeout).await
+    }
+
+    /// Fails unless `key` has `version`, and too few of its fragments are found.
+    async fn require_unavailable_version(
+        &self,
+        key: &Key,
+        version: Version,
+    ) -> Result<(), RequestError> {
         let mut page =
-            self.coordinator.read_key(&key, KeyContent::StoredValue, self.timeout).await?;
+            self.coordinator.read_key(key, KeyContent::StoredValue, self.timeout).await?;
         match page.missing.pop() {
-            _ if page
-                .unavailable
-                .get(&key)
-                .is_some_and(|entry| entry.version == record.version) =>
-            {
-                self.confirm_lost_values(vec![(key.clone(), record.version.write_id)]).await?;
-                self.coordinator.write_tombstone(key, version, authority, self.timeout).await
-            }
+            _ if page.unavailable.get(key).is_some_and(|entry| entry.version == version) => Ok(()),
             Some(missing) => Err(RequestError::Unavailable(missing.reason)),
             None => Err(RequestError::Rejected(format!("key {key:?} is readable"))),
         }

@@ -1,8 +1,9 @@
-//! The version of the tombstone that clears an unavailable key.
+//! The version of the tombstone that clears an unavailable key, and the record of its loss.
 
 use RangeRequest::*;
+use dorado_core::loss::ClosedLoss;
 use dorado_storage::MemoryFileSystem;
-use futures::future::{join, join3};
+use futures::future::{join, join_all, join3};
 
 use crate::fixture::*;
 
@@ -110,5 +111,39 @@ fn clear_keeps_a_concurrent_put_with_the_same_counter() {
         };
         let (first, second, ()) = join3(put(writers[0]), put(writers[1]), race).await;
         assert!(first.is_ok() && second.is_ok(), "{first:?}, {second:?}");
+    });
+}
+
+/// The second record must be newer than the first, although that has a date in the future.
+#[test]
+fn clear_records_a_new_loss_of_only_its_key() {
+    run_on_range(14, async |cluster, holders, _| {
+        put_value(cluster, holders[0], KEY).await;
+        let earlier = ClosedLoss { interval: KeyInterval::default(), unix_time_s: u32::MAX - 5 };
+        cluster.close_loss(holders[0], earlier.clone(), 0).await.unwrap();
+        lose_fragments(cluster, holders).await;
+        cluster.clear_unavailable_key(holders[0], KEY.into()).await.unwrap();
+        let request = cluster.build_scan_request(KeyInterval::default());
+        let (_, summary) = cluster.scan(holders[1], request).await.unwrap();
+        let interval = KeyInterval::from_key(&KEY.into());
+        let recorded = ClosedLoss { interval, unix_time_s: earlier.unix_time_s + 1 };
+        assert_eq!(summary.closed_losses, [earlier, recorded]);
+    });
+}
+
+#[test]
+fn concurrent_clears_share_their_epochs() {
+    run_on_range(14, async |cluster, holders, _| {
+        let mut keys = put_values(cluster, holders[0], 15, 100).await;
+        put_value(cluster, holders[0], KEY).await;
+        keys.push(KEY.into());
+        lose_fragments(cluster, holders).await;
+        let first_epoch = get_descriptor(cluster).epoch;
+        let clears = keys.iter().map(|key| cluster.clear_unavailable_key(holders[0], key.clone()));
+        assert!(join_all(clears).await.iter().all(Result::is_ok));
+        let descriptor = get_descriptor(cluster);
+        assert!(descriptor.epoch < first_epoch + 8, "{first_epoch}, {}", descriptor.epoch);
+        let losses = &descriptor.closed_losses;
+        assert!(keys.iter().all(|key| losses.iter().any(|loss| loss.interval.contains_key(key))));
     });
 }

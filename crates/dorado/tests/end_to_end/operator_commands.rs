@@ -205,3 +205,25 @@ async fn unavailable_keys_are_listed_and_cleared_and_readable_keys_are_not() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn mirror_keeps_the_only_copy_of_a_cleared_key() {
+    let cluster = Cluster::start(14, "").await;
+    let records = generate_records("a", 3, 100_000);
+    cluster.write_all_fragments(0, &records).await;
+    let run_mirror = async || {
+        let output = cluster.run_dorado("mirror copy").await.assert_success();
+        let report: Value = serde_json::from_str(&output).unwrap();
+        ["added_count", "removed_count", "kept_count"].map(|name| report[name].as_u64().unwrap())
+    };
+    assert_eq!(run_mirror().await, [3, 0, 0]);
+
+    let holders = cluster.find_holders("a/00001").await;
+    for (fragment_index, &holder) in holders[..5].iter().enumerate() {
+        corrupt_fragment(&cluster.get_peer(holder).data_dir, &records["a/00001"], fragment_index);
+    }
+    cluster.run_dorado("unavailable clear a/00001").await.assert_success();
+    assert_eq!(run_mirror().await, [0, 0, 1]);
+    cluster.run_dorado("import copy/@other/keys.parquet").await.assert_success();
+    assert_contents(&cluster.create_client(1), &records).await;
+}

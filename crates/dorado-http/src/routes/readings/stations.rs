@@ -178,6 +178,9 @@ impl Answer {
         self.listing_start = next_key.filter(|key| bounds.ends_after(key));
         let is_selected = |interval: &KeyInterval| interval.overlaps(bounds);
         (self.summary.missing).extend(missing.into_iter().filter(|gap| is_selected(&gap.interval)));
+        let since_s = self.question.period.since.map_or(0, |since| since.as_second());
+        let expiry_time_s = lister.get_expiry_time_s().filter(|time_s| *time_s as i64 > since_s);
+        self.summary.expired_before_s = self.summary.expired_before_s.max(expiry_time_s);
         let losses = lister.take_closed_losses().into_iter();
         self.summary.closed_losses.extend(losses.filter(|loss| {
             // A loss in the registry may have removed any station from a region.

@@ -8,7 +8,9 @@ use dorado_core::{
     loss::ClosedLoss,
     registry_key::{REGISTRY_PREFIX, format_registry_key, split_registry_key},
 };
-use dorado_node::{MissingInterval, Node, Record, ScanEvent, ScanRequest, ScanSummary};
+use dorado_node::{
+    MissingInterval, Node, Record, RequestError, ScanEvent, ScanRequest, ScanSummary,
+};
 use dorado_readings::region::Region;
 use futures::{StreamExt, future::join_all, stream};
 use utoipa::IntoParams;
@@ -130,18 +132,25 @@ pub async fn search_region(
     if is_truncated || starts.len() > MAX_CANDIDATE_COUNT {
         return read_entries(node, Some(region), bounds, limit, timeout).await;
     }
-    let mut results = stream::iter(starts)
-        .map(|start| {
-            node.get(
-                format_registry_key(ENTRY_SECTION, start.trim_end_matches('/')).into(),
-                timeout,
-            )
-        })
-        .buffered(CONCURRENT_GET_COUNT);
+    let read_entry = async |start: String| {
+        let key = Key::from(format_registry_key(ENTRY_SECTION, start.trim_end_matches('/')));
+        let mut entry = node.get(key.clone(), timeout).await?;
+        let mut summary = ScanSummary::default();
+        // Only a scan names a closed loss that may have removed the entry.
+        if entry.is_none() {
+            let (interval, direction) = (KeyInterval::from_key(&key), Direction::Forward);
+            let request =
+                ScanRequest { interval, direction, limit: None, keys_only: false, timeout };
+            summary = visit_records(node, request, |record| entry = Some(record.clone())).await;
+        }
+        Ok::<_, RequestError>((entry, summary))
+    };
+    let mut results = stream::iter(starts).map(read_entry).buffered(CONCURRENT_GET_COUNT);
     while let Some(result) = results.next().await {
         match result {
-            Ok(record) => {
-                record.iter().for_each(|record| entries.add_record(record, Some(region), limit))
+            Ok((entry, summary)) => {
+                entry.iter().for_each(|record| entries.add_record(record, Some(region), limit));
+                entries.add_summary(summary, bounds);
             }
             Err(error) => entries.add_failure(bounds, &error.to_string()),
         }

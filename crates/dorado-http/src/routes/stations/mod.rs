@@ -6,7 +6,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -108,11 +108,18 @@ pub struct Lister {
     timeout: Duration,
     has_timed_out: AtomicBool,
     closed_losses: Mutex<Vec<ClosedLoss>>,
+    expired_before_s: AtomicU64,
 }
 
 impl Lister {
     pub fn new(node: Node, timeout: Duration) -> Lister {
-        Lister { node, timeout, has_timed_out: false.into(), closed_losses: Mutex::default() }
+        Lister {
+            node,
+            timeout,
+            has_timed_out: false.into(),
+            closed_losses: Mutex::default(),
+            expired_before_s: 0.into(),
+        }
     }
 
     pub async fn find_stations(&self, start: Key, limit: usize) -> FoundStations {
@@ -170,6 +177,12 @@ impl Lister {
         let mut closed_losses = std::mem::take(&mut *self.closed_losses.lock());
         unite_losses(&mut closed_losses);
         closed_losses
+    }
+
+    /// Returns the latest expiry time that the scans have met. A station that is not listed may have had
+    /// readings before it.
+    pub fn get_expiry_time_s(&self) -> Option<u64> {
+        Some(self.expired_before_s.load(Ordering::Relaxed)).filter(|time_s| *time_s > 0)
     }
 
     async fn describe_station(
@@ -237,6 +250,8 @@ impl Lister {
                         summary.missing.iter().any(|gap| gap.cause == MissingCause::Unreadable);
                     self.has_timed_out.fetch_or(has_timed_out, Ordering::Relaxed);
                     self.closed_losses.lock().extend_from_slice(&summary.closed_losses);
+                    let expired_before_s = summary.expired_before_s.unwrap_or(0);
+                    self.expired_before_s.fetch_max(expired_before_s, Ordering::Relaxed);
                     return (keys, summary);
                 }
             }

@@ -101,7 +101,17 @@ impl Chunks {
         let chunk =
             Chunk { digest: fetched.digest.clone(), known_losses, is_protected, kept_count: 0 };
         let expiry_time = expiry_time.map(str::parse).transpose()?;
-        Ok(RowMerger { fetched, expiry_time, chunk, has_protected_row: false })
+        let mut station_expiry_times = BTreeMap::new();
+        for (station, time) in fetched.station_expiry_times.iter().filter(|_| !should_prune) {
+            station_expiry_times.insert(&**station, time.as_deref().map(str::parse).transpose()?);
+        }
+        Ok(RowMerger {
+            fetched,
+            expiry_time,
+            station_expiry_times,
+            chunk,
+            has_protected_row: false,
+        })
     }
 
     pub fn finish_merge(&mut self, merger: RowMerger) {
@@ -132,7 +142,9 @@ fn list_times(losses: &[ClosedLoss]) -> BTreeSet<String> {
 /// Decides the rows of one fetched chunk.
 pub struct RowMerger<'a> {
     fetched: &'a FetchedChunk,
+    /// The time of a station that has none of its own.
     expiry_time: Option<Timestamp>,
+    station_expiry_times: BTreeMap<&'a str, Option<Timestamp>>,
     chunk: Chunk,
     has_protected_row: bool,
 }
@@ -151,9 +163,10 @@ impl RowMerger<'_> {
             gaps.any(|gap| *gap.start <= *key && gap.end.as_deref().is_none_or(|end| key < end))
         };
         let is_expired = || {
-            split_reading_key(key)
-                .zip(self.expiry_time)
-                .is_some_and(|((_, time), limit)| time < limit)
+            split_reading_key(key).is_some_and(|(station, time)| {
+                let limit = self.station_expiry_times.get(station).unwrap_or(&self.expiry_time);
+                limit.is_some_and(|limit| time < limit)
+            })
         };
         match (&local, &remote) {
             _ if local == remote => return local,

@@ -1,11 +1,11 @@
 //! Divides intervals into chunks, and fetches their rows.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use anyhow::ensure;
 use bytes::Bytes;
 use dorado_client::{Client, ClientError, IntervalDigest, ScanParameters, ScanSummary};
-use futures::{Stream, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 
 use crate::client::retry::RetryingClient;
 
@@ -18,6 +18,8 @@ pub struct FetchedChunk {
     pub digest: Option<String>,
     pub rows: BTreeMap<String, Bytes>,
     pub summary: ScanSummary,
+    /// The expiry times of single stations. That of the summary is the latest of the whole chunk.
+    pub station_expiry_times: BTreeMap<String, Option<String>>,
 }
 
 impl FetchedChunk {
@@ -35,10 +37,13 @@ pub async fn read_digest(
 }
 
 /// Returns the chunks of `intervals` in key order. Fails if a peer of another `network` answers.
+///
+/// `file_prefixes` are those of the mirror's files, such as `8812/2027-01`.
 pub fn fetch_chunks(
     client: &RetryingClient,
     intervals: Vec<(String, Option<String>)>,
     network: &str,
+    file_prefixes: &BTreeSet<String>,
 ) -> impl Stream<Item = anyhow::Result<FetchedChunk>> {
     let parts = stream::try_unfold(VecDeque::from(intervals), async move |mut intervals| {
         let Some((start, mut end)) = intervals.pop_front() else { return anyhow::Ok(None) };
@@ -58,16 +63,59 @@ pub fn fetch_chunks(
             };
             let (rows, summary) =
                 client.retry_read(|client| scan_rows(client, &parameters)).await?;
+            let stations = list_expiring_stations(file_prefixes, &start, end.as_deref(), &summary);
+            let expiry_times = stream::iter(stations)
+                .map(|station| read_expiry_time(client, station, &parameters))
+                .buffer_unordered(CONCURRENT_FETCH_COUNT);
+            let expiry_times: Vec<_> = expiry_times.try_collect().await?;
+            let is_complete = summary.complete && expiry_times.iter().all(Option::is_some);
             // A write may have been in the scan, and be undone without a trace before the next run.
             let later = read_digest(client, &start, end.as_deref()).await?;
             ensure!(later.network == network, "the peers of --api are of different networks");
             let digest =
-                digest.filter(|digest| summary.complete && later.digest.as_ref() == Some(digest));
-            Ok(FetchedChunk { start, end, digest, rows, summary })
+                digest.filter(|digest| is_complete && later.digest.as_ref() == Some(digest));
+            let station_expiry_times = expiry_times.into_iter().flatten().collect();
+            Ok(FetchedChunk { start, end, digest, rows, summary, station_expiry_times })
         };
     parts
         .map_ok(move |part| async move { fetch_chunk(part).await })
         .try_buffered(CONCURRENT_FETCH_COUNT)
+}
+
+/// Returns the stations of a chunk that have a file from before the expiry time of its `summary`.
+fn list_expiring_stations<'a>(
+    file_prefixes: &'a BTreeSet<String>,
+    start: &str,
+    end: Option<&str>,
+    summary: &ScanSummary,
+) -> BTreeSet<&'a str> {
+    let Some(expiry_time) = summary.expired_before.as_deref() else { return BTreeSet::new() };
+    let first_prefix = file_prefixes.range(..start.to_owned()).next_back();
+    (file_prefixes.range(start.to_owned()..))
+        .take_while(|prefix| end.is_none_or(|end| prefix.as_str() < end))
+        .chain(first_prefix.filter(|prefix| start.starts_with(*prefix)))
+        .filter_map(|prefix| prefix.split_once('/'))
+        .filter_map(|(station, month)| (month < expiry_time).then_some(station))
+        .collect()
+}
+
+/// Returns `station` and the expiry time of its keys in `chunk`, or `None` if some are unreadable.
+///
+/// An expiry time never decreases, so it also holds for an earlier scan.
+async fn read_expiry_time(
+    client: &RetryingClient,
+    station: &str,
+    chunk: &ScanParameters,
+) -> Result<Option<(String, Option<String>)>, ClientError> {
+    // A time starts with a digit, and `:` follows the digits.
+    let parameters = ScanParameters {
+        start: chunk.start.clone().max(Some(format!("{station}/0"))),
+        end: chunk.end.iter().cloned().chain([format!("{station}/:")]).min(),
+        keys_only: true,
+        ..Default::default()
+    };
+    let (_, summary) = client.retry_read(|client| scan_rows(client, &parameters)).await?;
+    Ok(summary.complete.then(|| (station.to_owned(), summary.expired_before)))
 }
 
 async fn scan_rows(

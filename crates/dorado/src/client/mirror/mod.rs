@@ -165,7 +165,8 @@ impl Mirror {
                 _ => changed.push((start, end)),
             }
         }
-        let mut fetched_chunks = pin!(fetch_chunks(client, changed, network));
+        let file_prefixes = self.state.file_hashes.keys().cloned().collect();
+        let mut fetched_chunks = pin!(fetch_chunks(client, changed, network, &file_prefixes));
         let mut save_time = Instant::now();
         while let Some(fetched) = fetched_chunks.try_next().await? {
             self.apply_chunk(fetched)?;
