@@ -178,6 +178,23 @@ def test_mirror_applies_a_delete_after_an_interrupted_run(
     assert run_mirror(private_cluster, directory) == {"fetched": 1, "removed": 1}
 
 
+def test_mirror_continues_after_a_station_with_more_fields_than_columns(
+    private_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    directory, client = tmp_path / "mirror", connect_client(private_cluster)
+    for index, key in enumerate(KEYS):
+        client.put(key, json.dumps({"$v": 1, **{f"f{index}-{n}": n for n in range(1500)}}))
+    client.put(format_key("b", START), VALUE)
+    assert run_mirror(private_cluster, directory) == {"fetched": 4, "added": 4}
+    client.put(format_key("a", START + 1), VALUE)
+    assert run_mirror(private_cluster, directory) == {"fetched": 5, "added": 1}
+
+    state = json.loads((directory / "mirror.json").read_text())
+    (directory / "mirror.json").write_text(json.dumps({**state, "chunks": {}}))
+    with pytest.raises(RuntimeError, match="is damaged"):
+        run_mirror(private_cluster, directory)
+
+
 def test_follow_prints_each_new_late_or_corrected_reading_once(
     client: dorado.Client, cluster: LocalCluster
 ) -> None:

@@ -5,6 +5,11 @@ use dorado_readings::Label;
 
 use crate::MAX_COLUMN_COUNT;
 
+/// The error of a table whose rows have more different fields than it can have columns.
+#[derive(Debug, thiserror::Error)]
+#[error("readings have more than {MAX_COLUMN_COUNT} different fields: use --format jsonl")]
+pub struct TooManyColumns;
+
 /// A value for each label, sorted by label.
 pub struct Columns<T> {
     pub entries: Vec<(Label<'static>, T)>,
@@ -32,10 +37,7 @@ impl<T> Columns<T> {
             _ => self.entries.binary_search_by(|(other, _)| other.as_str().cmp(label.as_str())),
         };
         if let Err(index) = index {
-            ensure!(
-                self.entries.len() < MAX_COLUMN_COUNT,
-                "readings have more than {MAX_COLUMN_COUNT} different fields: use --format jsonl"
-            );
+            ensure!(self.entries.len() < MAX_COLUMN_COUNT, TooManyColumns);
             self.entries.insert(index, (label.clone().into_owned(), create()));
         }
         let (Ok(index) | Err(index)) = index;

@@ -18,7 +18,6 @@ use std::io::Write;
 use bytes::Bytes;
 use dorado_readings::Decoder;
 
-pub use self::text::escape_for_terminal;
 use self::{
     arrow::ArrowWriter,
     json::JsonLinesWriter,
@@ -27,6 +26,7 @@ use self::{
     text::{Aligned, Csv, TextWriter},
     workers::Workers,
 };
+pub use self::{columns::TooManyColumns, text::escape_for_terminal};
 
 /// A block ends with the record that reaches this length, whatever its number of rows.
 const MAX_BLOCK_BYTES: usize = 16 << 20;
@@ -44,6 +44,8 @@ pub enum ExportFormat {
     Csv,
     /// Parquet with Snappy compression.
     Parquet,
+    /// The same with each value in one column, as it is stored. The readings may have any number of fields.
+    UndecodedParquet,
     /// The streaming format of Arrow IPC.
     Arrow,
 }
@@ -83,7 +85,8 @@ pub fn create_exporter<'a>(
         ExportFormat::JsonLines => Pipeline::start(JsonLinesWriter, output),
         ExportFormat::Csv => Pipeline::start(TextWriter::<Csv>::new(), output),
         ExportFormat::Arrow => Pipeline::start(ArrowWriter::new(), output),
-        ExportFormat::Parquet => Pipeline::start(ParquetWriter::new(), output),
+        ExportFormat::Parquet => Pipeline::start(ParquetWriter::<true>::new(), output),
+        ExportFormat::UndecodedParquet => Pipeline::start(ParquetWriter::<false>::new(), output),
     }
 }
 
@@ -99,8 +102,9 @@ fn encode_records<W: BlockWriter>(
 ) -> anyhow::Result<(W::Block, OtherValues)> {
     let mut decoder = Decoder::default();
     let mut other_values = OtherValues::default();
-    let rows = records.iter().map(|(key, value)| {
-        Row::decode(key, value, &mut decoder, &mut other_values, W::KEEPS_DIGITS)
+    let rows = records.iter().map(|(key, value)| match W::DECODES_READINGS {
+        true => Row::decode(key, value, &mut decoder, &mut other_values, W::KEEPS_DIGITS),
+        false => Row::from_stored(key, value),
     });
     Ok((W::encode_block(rows)?, other_values))
 }
@@ -112,6 +116,8 @@ trait BlockWriter {
     const BLOCK_ROW_COUNT: usize = 1024;
     /// True if a number is written as it is stored, and cannot be taken for text.
     const KEEPS_DIGITS: bool = false;
+    /// False if the fields of a reading get no columns.
+    const DECODES_READINGS: bool = true;
 
     /// Runs on a worker thread.
     fn encode_block<'a>(rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<Self::Block>;

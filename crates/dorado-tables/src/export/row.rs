@@ -1,5 +1,7 @@
 //! One record of a scan as a row of a table.
 
+use std::borrow::Cow;
+
 use dorado_readings::{
     Decoder, Field, Label, Reading, Value, split_reading_key, split_registry_key,
 };
@@ -24,6 +26,17 @@ pub struct ReadingKey<'a> {
     pub time_text: &'a str,
 }
 
+impl ReadingKey<'_> {
+    fn parse(key: &str) -> Option<ReadingKey<'_>> {
+        let (station, time) = split_reading_key(key)?;
+        Some(ReadingKey { station, time, time_text: &key[station.len() + 1..] })
+    }
+}
+
+fn create_field<'a>(name: &'static str, text: Cow<'a, str>) -> Field<'a> {
+    Field { label: Label::from_reserved(name), value: Value::Text(text) }
+}
+
 impl<'a> Row<'a> {
     /// Counts the record in `other_values` if it is not a reading. Unless the format `keeps_digits`, a
     /// reading with a number that it would change also has its stored form in `$text`.
@@ -34,13 +47,7 @@ impl<'a> Row<'a> {
         other_values: &mut OtherValues,
         keeps_digits: bool,
     ) -> Row<'a> {
-        let reading_key = split_reading_key(key).map(|(station, time)| ReadingKey {
-            station,
-            time,
-            time_text: &key[station.len() + 1..],
-        });
-        let create_field =
-            |name, text| Field { label: Label::from_reserved(name), value: Value::Text(text) };
+        let reading_key = ReadingKey::parse(key);
         let cause = match reading_key.map(|_| decoder.decode_reading(value)) {
             Some(Ok((fields, _))) if !keeps_digits && fields.has_inexact_number() => {
                 let mut fields = fields.get_fields().to_vec();
@@ -59,6 +66,12 @@ impl<'a> Row<'a> {
             other_values.count += 1;
             other_values.first.get_or_insert_with(|| (key.to_owned(), cause));
         }
+        Row::from_stored(key, value)
+    }
+
+    /// Returns the row that has `value` under a reserved label.
+    pub fn from_stored(key: &'a str, value: &'a [u8]) -> Row<'a> {
+        let reading_key = ReadingKey::parse(key);
         let mut fields = vec![match str::from_utf8(value) {
             Ok(text) => create_field("$text", text.into()),
             Err(_) => create_field("$base64", base64_simd::STANDARD.encode_to_string(value).into()),

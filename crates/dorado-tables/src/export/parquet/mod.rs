@@ -31,15 +31,15 @@ pub struct RowGroup {
     is_canonical: bool,
 }
 
-pub struct ParquetWriter {
+pub struct ParquetWriter<const DECODES_READINGS: bool> {
     spool: SpooledTempFile,
     schema: SchemaBuilder,
     groups: Vec<RowGroup>,
     stored_forms: SpooledTempFile,
 }
 
-impl ParquetWriter {
-    pub fn new() -> ParquetWriter {
+impl<const DECODES_READINGS: bool> ParquetWriter<DECODES_READINGS> {
+    pub fn new() -> Self {
         let spool = SpooledTempFile::new(MAX_MEMORY_SPOOL_BYTES);
         ParquetWriter {
             spool,
@@ -50,9 +50,10 @@ impl ParquetWriter {
     }
 }
 
-impl BlockWriter for ParquetWriter {
+impl<const DECODES_READINGS: bool> BlockWriter for ParquetWriter<DECODES_READINGS> {
     type Block = RowGroup;
     const BLOCK_ROW_COUNT: usize = 32_768;
+    const DECODES_READINGS: bool = DECODES_READINGS;
 
     fn encode_block<'a>(rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<RowGroup> {
         let mut block = BlockBuilder::new();

@@ -51,6 +51,11 @@ impl Chunks {
         self.0.iter().zip(ends).map(describe).collect()
     }
 
+    /// Returns false if no chunk has the first keys, which only a damaged state allows.
+    pub fn has_first_chunk(&self) -> bool {
+        self.0.contains_key("")
+    }
+
     pub fn count_kept_rows(&self) -> u64 {
         self.0.values().map(|chunk| chunk.kept_count).sum()
     }

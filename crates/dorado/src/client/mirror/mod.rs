@@ -127,6 +127,11 @@ impl Mirror {
             state_path.display(),
             state.version
         );
+        ensure!(
+            state.chunks.has_first_chunk(),
+            "{} is damaged, as no chunk starts at the empty key: remove it, which loses no row",
+            state_path.display()
+        );
         let (files, changed_prefixes) = MirrorFiles::open(directory, &state.file_hashes)?;
         for prefix in &changed_prefixes {
             state.chunks.forget_digests(prefix, files.is_file_replaced(prefix));
