@@ -74,6 +74,22 @@ impl PromiseTable {
         KeyPromise { round: round.unwrap_or(0), entry }
     }
 
+    /// Promises exactly `ballot`, if that is above every earlier promise of `key` and above its `entry`.
+    /// Otherwise the answer has the round that prevents it, or 0 if that is the requested one.
+    pub fn handle_exact_prepare(
+        &mut self,
+        key: &[u8],
+        entry: Option<Entry>,
+        ballot: Ballot,
+    ) -> KeyPromise {
+        let promised = self.get_promise(key, ballot.epoch);
+        match entry.map_or(promised, |entry| entry.ballot.max(promised)) {
+            highest if highest < ballot => self.handle_prepare(key, entry, ballot),
+            Ballot { round, .. } if round == ballot.round => KeyPromise { round: 0, entry },
+            Ballot { round, .. } => KeyPromise { round, entry },
+        }
+    }
+
     /// Forgets the promise of `key` unless it is above `accepted`, which the key's row has.
     pub fn release_promise(&mut self, key: &[u8], accepted: Ballot) {
         let key_hash = xxh3_128(key);
@@ -98,6 +114,16 @@ mod tests {
         assert_eq!(table.ballots_by_key_hash.len(), 1);
         assert_eq!(table.get_promise(b"key", 3), first);
         assert_eq!(table.handle_prepare(b"key", None, first).round, 8);
+    }
+
+    #[test]
+    fn exact_round_is_promised_once_and_a_lower_one_preempts_nothing() {
+        let mut table = PromiseTable::default();
+        let answers = [7, 7, 5, 9].map(|round| {
+            let answer = table.handle_exact_prepare(b"key", None, Ballot { epoch: 3, round });
+            (answer.round, table.get_promise(b"key", 3).round)
+        });
+        assert_eq!(answers, [(7, 7), (0, 7), (7, 7), (9, 9)]);
     }
 
     #[test]

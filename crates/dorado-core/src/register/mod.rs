@@ -11,6 +11,7 @@
 mod acceptor;
 mod condition;
 mod proposer;
+mod reader_rounds;
 mod tally;
 
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,7 @@ pub use self::{
     acceptor::{KeyPromise, MAX_PROMISE_COUNT, PromiseTable, choose_round, may_accept},
     condition::{Condition, get_base},
     proposer::{Decision, Proposer},
+    reader_rounds::ReaderRound,
     tally::{
         confirms_read, find_chosen_entry, find_highest_entry, find_promised_ballot, is_never_chosen,
     },

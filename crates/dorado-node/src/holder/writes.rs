@@ -135,12 +135,12 @@ impl Holder {
         range: &RangeId,
         request: PrepareKeys,
     ) -> Outcome<Vec<KeyPromise>> {
-        let minimum = Ballot { epoch: range.epoch, round: request.minimum_round };
+        let ballot = Ballot { epoch: range.epoch, round: request.minimum_round };
         self.regions.edit_region(range, Role::Synced, |transaction| {
             transaction.load_rows(&request.keys.0)?;
             let mut promises = self.promises.lock();
             let prepare_row = |(key, ()): &(Key, ())| {
-                Ok(promises.handle_prepare(key, transaction.read_entry(key)?, minimum))
+                Ok(promises.handle_exact_prepare(key, transaction.read_entry(key)?, ballot))
             };
             request.keys.0.iter().map(prepare_row).collect()
         })

@@ -6,7 +6,7 @@ use dorado_core::{
     Entry, Key, SlotSet,
     packing::{MAX_ROW_COUNT, Rows},
     quorum::{COMMIT_QUORUM, READ_QUORUM, SLOT_COUNT, STORE_QUORUM},
-    register::{find_chosen_entry, find_highest_entry, find_promised_ballot},
+    register::{ReaderRound, find_chosen_entry, find_highest_entry, find_promised_ballot},
 };
 
 use super::{AnswerTimes, Round, RoundEvent, Superseded};
@@ -166,17 +166,21 @@ impl Registers<'_> {
         needs_new_ballot: bool,
     ) -> Result<(), Superseded> {
         let Registers { ring, route, operation } = self;
-        let (mut minimum_round, mut retry_count) = (0, 0);
+        let epoch = route.descriptor.epoch;
+        let ballots = rows.iter().flat_map(|(_, entry)| entry).map(|entry| entry.ballot);
+        let accepted_round =
+            ballots.max().filter(|ballot| ballot.epoch == epoch).unwrap_or_default().round;
+        let mut own_round =
+            ReaderRound::new(accepted_round, ring.runtime.now(), ring.runtime.generate_u64());
         while !rows.is_empty() {
             let start_time = ring.runtime.now();
             let mut round = Round::new(ring, operation, route, "promised a ballot", COMMIT_QUORUM);
             let keys = rows.iter().map(|(key, _)| (key.clone(), ())).collect();
-            round.broadcast(PrepareKeys { minimum_round, keys });
+            round.broadcast(PrepareKeys { minimum_round: own_round.get_round(), keys });
             let answers = round.collect_quorum().await?;
-            let round_time = ring.runtime.now() - start_time;
-            let highest_round = answers.iter().flatten().map(|promise| promise.round).max();
-            minimum_round = self.choose_minimum_round(highest_round.unwrap_or(0));
+            let round_time = (ring.runtime.now() - start_time).max(MIN_BACKOFF);
 
+            let mut highest_round = 0;
             let (mut proposals, mut proposed_rows) = (Vec::new(), Vec::new());
             for (index, row) in std::mem::take(&mut rows).into_iter().enumerate() {
                 let promises = select_column(&answers, index);
@@ -185,9 +189,12 @@ impl Registers<'_> {
                 let is_chosen =
                     !needs_new_ballot && find_chosen_entry(entries, COMMIT_QUORUM) == Some(row.1);
                 let Some(highest) = row.1.filter(|_| !is_chosen) else { continue };
-                minimum_round = minimum_round.max(highest.ballot.round.saturating_add(1));
-                match find_promised_ballot(&promises, route.descriptor.epoch, COMMIT_QUORUM) {
-                    Some(ballot) if ballot > highest.ballot => {
+                highest_round =
+                    promises.iter().map(|promise| promise.round).fold(highest_round, u32::max);
+                match find_promised_ballot(&promises, epoch, COMMIT_QUORUM) {
+                    Some(ballot)
+                        if ballot.round == own_round.get_round() && ballot > highest.ballot =>
+                    {
                         proposals.push((row.0.clone(), highest.with_ballot(ballot)));
                         proposed_rows.push(row);
                     }
@@ -205,14 +212,12 @@ impl Registers<'_> {
                 }
                 rows.sort_by(|first, second| first.0.cmp(&second.0));
             }
-            // The first prepare often fails without a competitor, because the holders' rounds differ.
-            if !rows.is_empty() && retry_count > 0 {
+            let (now, random) = (ring.runtime.now(), ring.runtime.generate_u64());
+            if !rows.is_empty() && !own_round.handle_failure(highest_round, round_time, now, random)
+            {
                 operation.set_blocking_reason(BlockingReason::CompetingWrite);
-                let accept_time = ring.runtime.now() - start_time - round_time;
-                let backoff = self.choose_backoff(round_time, accept_time, retry_count - 1);
-                ring.runtime.sleep(backoff).await;
+                ring.runtime.sleep(round_time.min(ring.timing.ballot_retry_delay) / 2).await;
             }
-            retry_count += 1;
         }
         Ok(())
     }

@@ -627,7 +627,8 @@ pub enum StoredFragment {
     SentEarlier(WriteId),
 }
 
-/// Asks for a promise for each key, like [`StoreFragments`], in order to accept its entry again.
+/// Asks for a promise for each key, in order to accept its entry again. Unlike [`StoreFragments`], it gets
+/// `minimum_round` or none: an answer with another round is no promise to the sender.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PrepareKeys {
     pub minimum_round: u32,

@@ -237,3 +237,39 @@ fn preempted_delete_with_three_slow_holders_ends_at_its_timeout() {
         assert!(duration < 2 * timeout, "the delete took {duration:?}");
     });
 }
+
+/// A new get arrives in each tenth of a round trip, and the holders refuse to accept the key's entry again.
+#[test]
+fn continuous_readers_decide_an_entry_that_a_later_promise_has_preempted() {
+    run_on_range(16, async |cluster, holders, outsiders| {
+        // The leader would decide the key in a new epoch.
+        block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
+        put_value(cluster, holders[0], KEY).await;
+        let (first_writer, reached) = (outsiders[0], holders[..7].to_vec());
+        let fault = block_requests(cluster, move |message, request| {
+            matches!(request, RangeRequest::CommitEntries(_))
+                && !(message.source == first_writer && reached.contains(&message.target))
+        });
+        for &writer in outsiders {
+            let put =
+                cluster.write_with_timeout(writer, build_put(cluster, KEY), FAILURE_TIMEOUT / 4);
+            put.await.unwrap_err();
+        }
+        cluster.get_network().remove_fault(fault);
+        let prepares = record_requests(cluster, |_, request| {
+            matches!(request, Request::Range(_, RangeRequest::PrepareKeys(_))).then_some(())
+        });
+        let round_trip_time = FAILURE_TIMEOUT / 16;
+        cluster.get_network().add_filter(move |message| match message.decode_range_request() {
+            Some(_) => Verdict::Delay(round_trip_time),
+            None => Verdict::Deliver,
+        });
+        let gets = (0..800).map(async |index| {
+            cluster.sleep(round_trip_time * index / 10).await;
+            get_version(cluster, holders[index as usize % holders.len()]).await
+        });
+        let failure_count = join_all(gets).await.iter().filter(|result| result.is_err()).count();
+        assert!(!prepares.lock().is_empty(), "no reader has needed a ballot");
+        assert_eq!(failure_count, 0);
+    });
+}
