@@ -28,7 +28,8 @@ pub fn split_line(line: &str, spacing: Spacing) -> Vec<Range<usize>> {
     while let Some(gap_length) = line[offset..].find(|c| !is_space(c)) {
         let start = offset + gap_length;
         let rest = &line[start..];
-        let quoted_length = rest.strip_prefix('"').and_then(|rest| rest.find('"')).unwrap_or(0);
+        let quoted_text = rest.strip_prefix('"').and_then(|rest| rest.split_once('"'));
+        let quoted_length = quoted_text.map_or(0, |(text, _)| text.len() + 2);
         let word_length = rest[quoted_length..].find(is_space).map(|index| quoted_length + index);
         let end = start + word_length.unwrap_or(rest.len());
         match spans.last_mut() {
@@ -280,5 +281,18 @@ impl Alignment {
         let reached_count = self.columns.partition_point(|column| column.end <= line_length);
         cells.resize(reached_count.max(cells.len()), "");
         Some(cells)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quoted_cell_may_end_with_any_character() {
+        let line = r#""Orléans é" "a " 5"#;
+        let spans = split_line(line, Spacing::Words);
+        let cells = Vec::from_iter(spans.iter().map(|span| get_cell(line, span)));
+        assert_eq!(cells, ["Orléans é", "a ", "5"]);
     }
 }
