@@ -36,3 +36,51 @@ fn long_scan_keeps_the_downlink_busy() {
         },
     );
 }
+
+#[test]
+fn scan_with_a_limit_asks_the_next_range_before_the_values_of_the_first_have_arrived() {
+    let options = ClusterOptions {
+        durability_check_share: 0.05,
+        configure_node: Arc::new(|config| config.range_entry_limit = 40),
+        ..ClusterOptions::default()
+    };
+    run_script(options, async |cluster| {
+        cluster.start_network(14).await.unwrap();
+        let keys = put_values(cluster, 0, 60, VALUE_BYTES).await;
+        wait_until(cluster, "the range has split", || cluster.list_ranges().len() > 1).await;
+        let reader = cluster.add_peer(LinkOptions::default());
+        block_placement(cluster, reader);
+        wait_until_ready(cluster, reader).await;
+        wait_until_stable(cluster).await;
+        assert_eq!(scan_all(cluster, reader).await, keys);
+        let boundary =
+            cluster.list_ranges().iter().map(|x| x.interval.start.clone()).max().unwrap();
+        let index = keys.partition_point(|key| *key < boundary);
+        let expected = &keys[index - 5..index + 3];
+        // Each time has true for a page of the next range, and false for a block.
+        let requests = record_requests(cluster, move |message, request| {
+            let is_next_page = match request {
+                Request::Range(_, RangeRequest::ReadPage(read))
+                    if read.query.interval.start >= boundary =>
+                {
+                    true
+                }
+                Request::Peer(PeerRequest::FetchFragments(_)) => false,
+                _ => return None,
+            };
+            (message.source == reader).then_some((is_next_page, message.time))
+        });
+        let interval = KeyInterval { start: expected[0].clone(), end: None };
+        let request = ScanRequest {
+            limit: Some(expected.len() as u64),
+            ..cluster.build_scan_request(interval)
+        };
+        let (records, summary) = cluster.scan(reader, request).await.unwrap();
+        assert!(records.iter().map(|record| &record.key).eq(expected));
+        assert_eq!(summary.missing, []);
+        let [block_time, page_time] =
+            [false, true].map(|kind| requests.lock().iter().find(|x| x.0 == kind).unwrap().1);
+        let round_trip = 4 * LinkOptions::default().latency;
+        assert!(page_time < block_time + round_trip, "{block_time:?}, {page_time:?}");
+    });
+}
