@@ -25,7 +25,7 @@ more between runs than between commits, so each change is judged by the step tha
 | A first lookup asks 4 peers, not 2. Most are holders, so their dials are not wasted. | Lead: lookup p90 383 ms before, 236 and 343 after |
 | Blocks are requested from the first holders while the quorum is late | Lead, with the first and the next row: blocks p50 951 ms before, 792 after. The quorum went from 395 to 466 ms, probably because handshakes then share the downlink. |
 | A source's latency is its connection's round trip, without its dial | Not measured alone. A holder that answered at 500 ms counted as 500 ms away, so it was neither chosen nor hedged in time. |
-| A scan with a limit reads the next range while the values of this one arrive | Not measured alone. By calculation it saves that range's lookup and quorum, 90 to 500 ms. |
+| A scan with a limit reads the next range while the values of this one arrive | Simulated on home links: the next range is asked 126 ms sooner. A cold reader also overlaps that range's lookup and dials. |
 | QUIC stays in the race during TCP's TLS handshake, dial-backs get QUIC slots, and a lost first packet is resent after 0.3 s, not 1 s | Not measured alone. On a busy machine many dials missed the 15 ms and got TCP's slow start. |
 | Only connected holders list entries | Within the noise: `small` had a p99 of 1,583 ms without it and 1,556 with it, and a cold median of 1,064 and 1,061. It applies to pages of more than 32 entries. |
 
