@@ -99,12 +99,19 @@ impl Maintenance {
         let changes = successors[0].slots.iter().zip(&previous.slots).enumerate();
         let changes = changes.filter(|(_, (slot, _))| slot.entry_epoch > previous.epoch);
         let changes = changes.map(|(index, (new, old))| (index, old.contact.id, new.contact.id));
+        let count_spares_only_in = |first: &Descriptor, second: &Descriptor| {
+            first.spares.iter().filter(|spare| !second.spares.contains(spare)).count()
+        };
         tracing::debug!(
             range = ?successors[0].get_rectangle(),
             counters = ?successors[0].counters,
             epoch = successors[0].epoch,
             part_count = successors.len(),
             is_merging = successors[0].is_merging,
+            activity = ?successors[0].activity,
+            spare_count = successors[0].spares.len(),
+            added_spare_count = count_spares_only_in(&successors[0], previous),
+            removed_spare_count = count_spares_only_in(previous, &successors[0]),
             replacements = ?changes.collect::<Vec<_>>(),
             "decided a descriptor"
         );

@@ -239,9 +239,19 @@ impl Maintenance {
             return;
         };
         let incarnation = load.incarnation;
-        let Some((slot_index, _)) = choose_move(&loads, &[(contact, load)], &context) else {
+        let Some((slot_index, _)) = choose_move(&loads, &[(contact, load.clone())], &context) else {
             return;
         };
+        tracing::debug!(
+            slot_bytes = context.slot_bytes,
+            holder_bytes = loads[slot_index].get_level().bytes,
+            candidate_bytes = load.get_level().bytes,
+            mean_bytes = context.mean.bytes,
+            is_misplaced = loads[slot_index].is_misplaced,
+            is_exchange = current.find_spare(contact.id) == Some(slot_index),
+            is_required,
+            "chose a move"
+        );
         let outgoing = successor.get_descriptor().slots[slot_index].contact;
         successor.replace_holder(slot_index, contact, incarnation);
         if !loads[slot_index].can_keep_spare(context.slot_bytes) {
