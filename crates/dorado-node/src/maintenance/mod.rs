@@ -105,7 +105,6 @@ pub struct Maintenance {
     handoff_permits: Semaphore,
     repair_queues: RepairQueues,
     spare_transfers: SpareTransfers,
-    start_time: Instant,
     health: HealthMonitor,
     /// Signals an epoch at which every holder is recorded as synced.
     garbage_wakeup: Notify,
@@ -117,7 +116,6 @@ impl Maintenance {
             config: ring.config.clone(),
             timing: ring.timing.clone(),
             runtime: ring.runtime.clone(),
-            start_time: ring.runtime.now(),
             ring,
             regions: holder.regions.clone(),
             holder,

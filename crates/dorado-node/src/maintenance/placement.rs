@@ -239,7 +239,8 @@ impl Maintenance {
             return;
         };
         let incarnation = load.incarnation;
-        let Some((slot_index, _)) = choose_move(&loads, &[(contact, load.clone())], &context) else {
+        let Some((slot_index, _)) = choose_move(&loads, &[(contact, load.clone())], &context)
+        else {
             return;
         };
         tracing::debug!(

@@ -60,8 +60,10 @@ pub struct RangeTask {
     pub route: Route,
     pub slot_index: Option<usize>,
     pub spare_index: Option<usize>,
-    /// True if this peer has skipped an epoch since the range last named it, so it was probably away.
-    pub has_missed_epochs: bool,
+    /// True if the range stopped naming this peer while the peer was probably away.
+    pub was_removed_in_absence: bool,
+    /// Until then the range may have a later epoch that was decided before this process started.
+    catch_up_deadline: Option<Instant>,
     /// This peer's role when the task started.
     pub initial_role: Role,
     pub start_time: Instant,
@@ -73,12 +75,14 @@ pub struct RangeTask {
 }
 
 impl RangeTask {
-    /// `predecessors` are the tasks of the same keys at the previous epoch.
+    /// `predecessors` are the tasks of the same keys at the previous epoch. `is_from_disk` is true for a
+    /// region that an earlier process has stored.
     pub fn new<'a>(
         now: Instant,
         timing: &Timing,
         piece: &Piece<HeldRegion>,
         predecessors: impl Iterator<Item = &'a Arc<RangeTask>> + Clone,
+        is_from_disk: bool,
     ) -> RangeTask {
         let mut slow_writes = SlowWrites::default();
         predecessors
@@ -91,10 +95,15 @@ impl RangeTask {
             Some(silences)
         });
         let epoch = piece.value.region.descriptor.epoch;
-        let has_missed_epochs = piece.value.get_fragment_index().is_none()
-            && predecessors
-                .clone()
-                .any(|task| task.has_missed_epochs || task.range.epoch + 1 < epoch);
+        // A former holder is not sent every epoch, so only a member's gap shows an absence.
+        let shows_absence = |task: &Arc<RangeTask>| match task.slot_index.or(task.spare_index) {
+            Some(_) => {
+                task.range.epoch + 1 < epoch || task.catch_up_deadline.is_some_and(|end| now < end)
+            }
+            None => task.was_removed_in_absence,
+        };
+        let was_removed_in_absence = piece.value.get_fragment_index().is_none()
+            && (is_from_disk || predecessors.clone().any(shows_absence));
         let surveyed_health = predecessors.map(|task| task.state.lock().surveyed_health).max();
         let held = &piece.value;
         let descriptor = held.region.descriptor.clone();
@@ -112,7 +121,8 @@ impl RangeTask {
             },
             slot_index,
             spare_index: held.spare_index.map(usize::from),
-            has_missed_epochs,
+            was_removed_in_absence,
+            catch_up_deadline: is_from_disk.then(|| now + timing.spare_grace),
             initial_role: held.role,
             start_time: now,
             wakeup: Notify::new(),

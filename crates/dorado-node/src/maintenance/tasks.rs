@@ -72,8 +72,17 @@ impl Maintenance {
         }
     }
 
+    /// Starts a task for each region that the store had when it was opened.
+    pub fn start_stored_tasks(self: &Arc<Self>) {
+        self.update_tasks(&Rectangle::default(), true);
+    }
+
     /// Makes the tasks within `rectangle` match the holder's regions.
     pub fn restart_range_tasks(self: &Arc<Self>, rectangle: &Rectangle) {
+        self.update_tasks(rectangle, false);
+    }
+
+    fn update_tasks(self: &Arc<Self>, rectangle: &Rectangle, is_from_disk: bool) {
         let mut tasks = self.running.lock();
         if self.is_stopped.load(Ordering::Relaxed) {
             return;
@@ -96,8 +105,9 @@ impl Maintenance {
             }
             let predecessors =
                 stale.iter().filter(|task| task.route.rectangle.overlaps(&piece.rectangle));
+            let now = self.runtime.now();
             let task =
-                Arc::new(RangeTask::new(self.runtime.now(), &self.timing, &piece, predecessors));
+                Arc::new(RangeTask::new(now, &self.timing, &piece, predecessors, is_from_disk));
             let (future, abort_handle) = abortable(self.clone().maintain_region(task.clone()));
             self.runtime.spawn(future.map(drop));
             tasks.insert_disjoint(piece.rectangle, RunningTask { task, abort_handle });

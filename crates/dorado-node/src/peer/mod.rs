@@ -12,7 +12,7 @@ pub use overview::{MAX_PROBE_COUNT, Overview, RingPeer};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dorado_core::{Descriptor, PeerId, Rectangle, range_map::Piece, timing::Timing};
+use dorado_core::{Descriptor, PeerId, range_map::Piece, timing::Timing};
 use dorado_storage::StoreError;
 use futures::{
     FutureExt,
@@ -92,7 +92,7 @@ impl Peer {
             }
         });
         peer.ring.learn_descriptors(&regions.list_descriptors());
-        peer.maintenance.restart_range_tasks(&Rectangle::default());
+        peer.maintenance.start_stored_tasks();
         let (holder, maintenance) = (peer.holder.clone(), peer.maintenance.clone());
         let jobs = futures::future::join5(
             async move {

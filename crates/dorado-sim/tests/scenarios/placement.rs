@@ -127,3 +127,23 @@ fn peers_that_are_too_small_for_one_slot_get_none() {
         }
     });
 }
+
+/// Every former holder once offered its copy as a further spare during the first 20 T of its process.
+#[test]
+fn moves_in_a_young_network_leave_one_spare_for_each_slot() {
+    run_script(build_options(8), async |cluster| {
+        cluster.start_network(48).await.unwrap();
+        for reading in 0..4 {
+            let build_reading = |station| build_put(cluster, &format!("{station:02}/{reading:02}"));
+            let writes = (0..STATION_COUNT).map(build_reading).collect();
+            assert!(cluster.write_batch(reading, writes).await.unwrap().iter().all(Result::is_ok));
+            cluster.sleep(FAILURE_TIMEOUT).await;
+        }
+        wait_until_stable(cluster).await;
+        for range in cluster.list_ranges() {
+            let spare_counts =
+                Vec::from_iter((0..14).map(|index| range.list_spares(index).count()));
+            assert_eq!(spare_counts, [1; 14], "spares of {:?}", range.interval);
+        }
+    });
+}

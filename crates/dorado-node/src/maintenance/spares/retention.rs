@@ -122,8 +122,7 @@ impl Maintenance {
     /// Asks to be listed as a spare, if this peer has returned with a copy that the range no longer
     /// counts. Completes if that is not granted.
     pub(in crate::maintenance) async fn offer_spare(self: &Arc<Self>, task: &RangeTask) {
-        let has_just_started = task.start_time < self.start_time + self.timing.spare_grace;
-        if !task.has_missed_epochs && !has_just_started {
+        if !task.was_removed_in_absence {
             return;
         }
         let deadline = task.start_time + self.timing.spare_offer_duration;
