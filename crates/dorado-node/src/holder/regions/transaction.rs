@@ -34,6 +34,8 @@ pub struct Transaction<'a> {
     /// The last batch that wrote anything that was read.
     read_sequence: Sequence,
     space_class: SpaceClass,
+    /// True if a fragment was added that no writer has sent.
+    has_repaired_fragment: bool,
 }
 
 impl Transaction<'_> {
@@ -59,6 +61,7 @@ impl Transaction<'_> {
         let index = self.slot_index.ok_or(Refusal::NotSynced)?;
         let space_class = if stored_epoch > 0 { SpaceClass::Client } else { SpaceClass::Repair };
         self.space_class = self.space_class.max(space_class);
+        self.has_repaired_fragment |= stored_epoch == 0;
         let edit = self.load_row(key)?;
         edit.edited.add_fragment(write_id, index, data.len() as u32, stored_epoch);
         edit.added_data.push(((write_id, index), data));
@@ -187,7 +190,12 @@ impl Transaction<'_> {
         summary: &mut RegionSummary,
         changed_keys: &mut ChangedKeys,
     ) {
-        let has_spare = held.has_spare();
+        // The spare already has nearly all that a new holder copies. A comparison finds the rest.
+        let is_filling_slot = (held.role == Role::Unsynced || self.has_repaired_fragment)
+            && self
+                .slot_index
+                .is_some_and(|index| self.region.descriptor.is_slot_filling(index.into()));
+        let updates_spare = held.has_spare() && !is_filling_slot;
         let summarize_row = |row: &RowState| {
             RegionSummary::from_row(row.entry.as_ref(), &row.fragments, held.get_fragment_index())
         };
@@ -208,7 +216,7 @@ impl Transaction<'_> {
                 [&original, &edited].map(|row| summarize_row(row).with_key_bytes(key_bytes));
             summary.subtract_totals(&old_totals);
             summary.add_totals(&new_totals);
-            if has_spare && !is_expired && SpareTotals::from(old_totals) != new_totals.into() {
+            if updates_spare && !is_expired && SpareTotals::from(old_totals) != new_totals.into() {
                 changed_keys.insert_key(&key);
             }
             let fragments = edited.fragments.into_iter().map(|info| {
@@ -243,6 +251,7 @@ impl RegionStore {
                 }
                 _ => SpaceClass::Commit,
             },
+            has_repaired_fragment: false,
         };
         let value = edit(&mut transaction)?;
         let mut batch = WriteBatch::default();
