@@ -228,7 +228,7 @@ fn dispatch_range_request(
             serve_request(body, |body| holder.handle_release_writes(range, body))
         }
         R::UpdateSpare(body) => {
-            serve_request(body, |body| maintenance.handle_update_spare(range, body))
+            serve_request(body, |body| maintenance.handle_update_spare(sender, range, body))
         }
         R::CompareSpare(body) => serve_now(body, |body| holder.regions.compare_spare(range, &body)),
         R::RequestSpareChange(body) => {

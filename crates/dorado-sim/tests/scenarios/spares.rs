@@ -311,3 +311,49 @@ fn spare_that_is_delisted_while_its_disk_is_full_drops_its_copy_afterwards() {
         wait_for_spares(cluster).await;
     });
 }
+
+#[test]
+fn new_holder_does_not_send_its_spare_the_rows_that_it_has_copied() {
+    run_with_spares(KEY_COUNT, VALUE_BYTES, async |cluster, _| {
+        let holder = cluster.list_holders(KEY.as_bytes())[3];
+        let spare = list_spares(cluster, 3)[0];
+        block_placement(cluster, spare);
+        cluster.crash_peer(holder, CrashKind::PowerLoss);
+        let count_sent_bytes =
+            || sum_statuses(cluster, |status| status.spare_update_bytes + status.spare_copy_bytes);
+        let sent_bytes = count_sent_bytes();
+
+        wait_until_replaced(cluster, holder).await;
+        wait_for_spares(cluster).await;
+        assert_eq!(list_spares(cluster, 3), [spare]);
+        assert_eq!(count_sent_bytes() - sent_bytes, 0);
+    });
+}
+
+#[test]
+fn spare_keeps_the_new_rows_of_an_update_that_an_epoch_has_overtaken() {
+    run_with_spares(4, VALUE_BYTES, async |cluster, _| {
+        let (holders, spare) = (cluster.list_holders(KEY.as_bytes()), list_spares(cluster, 3)[0]);
+        let is_update_sent = Arc::new(Mutex::new(false));
+        let sent_flag = is_update_sent.clone();
+        // Only the first update with the row arrives.
+        cluster.get_network().add_filter(move |message| match message.decode_range_request() {
+            Some(RangeRequest::UpdateSpare(update))
+                if message.target == spare && !update.rows.0.is_empty() =>
+            {
+                match std::mem::replace(&mut *sent_flag.lock(), true) {
+                    false => Verdict::Delay(10 * FAILURE_TIMEOUT),
+                    true => Verdict::Reset,
+                }
+            }
+            _ => Verdict::Deliver,
+        });
+        let version = put_value(cluster, holders[0], KEY).await;
+        wait_until(cluster, "the update is sent", || *is_update_sent.lock()).await;
+        change_epoch(cluster, holders[5]).await;
+        assert_eq!(read_durable_version(cluster, spare), None);
+
+        let has_row = || read_durable_version(cluster, spare) == Some(version);
+        assert!(cluster.wait_until(12 * FAILURE_TIMEOUT, has_row).await, "the row was dropped");
+    });
+}

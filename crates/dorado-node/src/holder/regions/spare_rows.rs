@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use dorado_core::{
-    KeyInterval, RangeId,
+    Entry, KeyInterval, PeerId, RangeId,
     region::{Role, SyncedMark},
     row::RegionSummary,
     spares::SpareTotals,
@@ -18,6 +18,9 @@ use crate::rpc::{
     Outcome, Reply,
     messages::{CompareSpare, Refusal, UpdateSpare},
 };
+
+/// The epochs by which an update may be late. A peer needs more to change its slot and be merged.
+const MAX_LATE_EPOCH_COUNT: u64 = 2;
 
 fn check_interval(range: &RangeId, interval: &KeyInterval) -> Result<(), Refusal> {
     match !interval.is_empty() && range.rectangle.interval.contains_interval(interval) {
@@ -40,8 +43,8 @@ impl RegionStore {
         Ok((held.spare_index.ok_or_else(error)?, held.summary))
     }
 
-    pub fn update_spare(&self, range: &RangeId, request: UpdateSpare) -> Outcome<bool> {
-        let UpdateSpare { rows, interval, totals } = request;
+    /// Prepares the region of a spare for new rows, and returns its slot.
+    fn prepare_update(&self, range: &RangeId) -> Result<u8, Refusal> {
         let (slot_index, summary) = self.read_spare(range)?;
         if summary == RegionSummary::default() {
             self.record_only_copies(range)?;
@@ -49,6 +52,48 @@ impl RegionStore {
         }
         // The handoffs of the last update may have ended since. This update's overwrites add new ones.
         self.update_only_copies(range)?;
+        Ok(slot_index)
+    }
+
+    /// Keeps the new keys of a fenced update wherever this peer is still the spare of `sender`. The rows
+    /// in flight would otherwise be sent again after each epoch.
+    ///
+    /// An entry above the floor cannot belong to a key whose tombstone has been purged since.
+    pub fn keep_late_rows(&self, sender: PeerId, range: &RangeId, request: &UpdateSpare) {
+        for piece in self.list_regions(&range.rectangle) {
+            let descriptor = &piece.value.region.descriptor;
+            let current = descriptor.get_id();
+            let has_same_holder = piece.value.spare_index.is_some_and(|index| {
+                let slot = descriptor.slots[usize::from(index)];
+                slot.contact.id == sender && slot.entry_epoch <= range.epoch
+            });
+            if !has_same_holder
+                || current.epoch > range.epoch.saturating_add(MAX_LATE_EPOCH_COUNT)
+                || !range.rectangle.contains_rectangle(&current.rectangle)
+            {
+                continue;
+            }
+            let rows = request.rows.0.iter().filter(|(key, row)| {
+                let is_above_floor =
+                    |entry: &Entry| entry.version.counter > descriptor.counters.floor;
+                descriptor.contains_key(key)
+                    && row.as_ref().is_some_and(|(entry, _)| is_above_floor(entry))
+            });
+            let rows: Vec<_> = rows.cloned().collect();
+            // After a refusal the holder's next comparison finds the rows.
+            let Ok(slot_index) = self.prepare_update(&current) else { continue };
+            _ = self.edit_rows(&current, Role::Unsynced, &rows, &|transaction, key, row| {
+                match transaction.edit_row(key.clone())?.entry {
+                    Some(_) => Ok(()),
+                    None => transaction.mirror_row(key, slot_index, row.clone()),
+                }
+            });
+        }
+    }
+
+    pub fn update_spare(&self, range: &RangeId, request: &UpdateSpare) -> Outcome<bool> {
+        let (rows, totals) = (&request.rows, request.totals);
+        let slot_index = self.prepare_update(range)?;
         let mut sequence = Sequence::default();
         let mut apply_rows = |rows: &[_]| {
             let reply = self.edit_rows(range, Role::Unsynced, rows, &|transaction, key, row| {
@@ -57,7 +102,7 @@ impl RegionStore {
             sequence = sequence.max(reply.sequence);
             Ok::<_, Refusal>(())
         };
-        if let Some(interval) = interval {
+        if let Some(interval) = request.interval.clone() {
             check_interval(range, &interval)?;
             let listed_keys: BTreeSet<_> = rows.0.iter().map(|(key, _)| &**key).collect();
             let rectangle = range.rectangle.with_interval(interval);

@@ -4,7 +4,7 @@
 use std::{ops::ControlFlow, sync::Arc};
 
 use dorado_core::{
-    Direction, HashInterval, RangeId,
+    Direction, HashInterval, PeerId, RangeId,
     descriptor::EarlierHolder,
     packing,
     placement::estimate_slot_bytes,
@@ -23,7 +23,12 @@ use crate::{
 };
 
 impl Maintenance {
-    pub fn handle_update_spare(&self, range: &RangeId, request: UpdateSpare) -> Outcome<bool> {
+    pub fn handle_update_spare(
+        &self,
+        sender: PeerId,
+        range: &RangeId,
+        request: UpdateSpare,
+    ) -> Outcome<bool> {
         if let Ok(task) = self.get_task(range) {
             task.state.lock().last_update_time = Some(self.runtime.now());
         }
@@ -36,7 +41,11 @@ impl Maintenance {
                 return Err(Refusal::Full);
             }
         }
-        self.regions.update_spare(range, request)
+        let outcome = self.regions.update_spare(range, &request);
+        if matches!(outcome, Err(Refusal::Superseded(_))) && !request.rows.0.is_empty() {
+            self.regions.keep_late_rows(sender, range, &request);
+        }
+        outcome
     }
 
     /// The task of a spare, which runs until the epoch ends.
