@@ -7,9 +7,9 @@ use std::{collections::VecDeque, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, KeyInterval};
+use crate::{Key, KeyInterval, Rectangle};
 
-/// The fraction of its own load that a peer mixes into its estimate at each exchange.
+/// The fraction of its own load that a peer of the median weight mixes into its estimate at each exchange.
 const OWN_FRACTION: f32 = 0.05;
 /// A trend is measured and forecast over at most this time.
 const MAX_TREND_PERIOD: Duration = Duration::from_secs(900);
@@ -82,30 +82,41 @@ impl LoadLevel {
 ///
 /// Partners average their estimates, and each mixes in a little of its own load. An estimate is thus
 /// a mean over some hundred peers, and forgets the peers that have left.
+///
+/// That alone would lag behind writes. So each peer also adds the bytes by which writes have changed its
+/// own slots, and the averaging spreads them. Unlike an extrapolation, that ends with the writes.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MeanLoad {
-    /// The estimate, and when it was made.
-    last_estimate: Option<(LoadLevel, Duration)>,
+    /// The estimate, and the peer's `growth_bytes` when it was made.
+    last_estimate: Option<(LoadLevel, i64)>,
 }
 
 impl MeanLoad {
-    /// A stale estimate is extrapolated for at most this long.
-    const MAX_EXTRAPOLATION_SECONDS: f32 = 60.0;
-
-    /// Returns the estimate at `now`. It is 0 before the first exchange.
-    pub fn get_level(&self, now: Duration) -> LoadLevel {
-        let (level, time) = self.last_estimate.unwrap_or_default();
-        let seconds = now.saturating_sub(time).as_secs_f32().min(Self::MAX_EXTRAPOLATION_SECONDS);
-        LoadLevel { bytes: level.forecast_bytes(seconds), ..level }
+    /// Returns the estimate, which is 0 before the first exchange. `growth_bytes` are the net bytes that
+    /// writes have added to this peer's slots so far.
+    pub fn get_level(&self, growth_bytes: i64) -> LoadLevel {
+        self.last_estimate.map_or_else(LoadLevel::default, |(level, included_bytes)| LoadLevel {
+            bytes: (level.bytes + (growth_bytes - included_bytes) as f32).max(0.0),
+            ..level
+        })
     }
 
     /// Merges the estimate of a partner that was chosen regardless of its position.
-    pub fn merge_estimate(&mut self, partner: LoadLevel, own_load: LoadLevel, now: Duration) {
+    ///
+    /// `own_load` counts by `own_weight`, because one slot on a small peer makes its load very high.
+    pub fn merge_estimate(
+        &mut self,
+        partner: LoadLevel,
+        own_load: LoadLevel,
+        own_weight: Weight,
+        growth_bytes: i64,
+    ) {
         let is_valid = |number: f32| (0.0..u64::MAX as f32).contains(&number);
         if is_valid(partner.bytes) && is_valid(partner.bytes_per_second) {
             let partner_fraction = if self.last_estimate.is_some() { 0.5 } else { 1.0 };
-            let level = self.get_level(now).mix_level(partner, partner_fraction);
-            self.last_estimate = Some((level.mix_level(own_load, OWN_FRACTION), now));
+            let level = self.get_level(growth_bytes).mix_level(partner, partner_fraction);
+            let own_fraction = OWN_FRACTION / own_weight.normalize(1);
+            self.last_estimate = Some((level.mix_level(own_load, own_fraction), growth_bytes));
         }
     }
 }
@@ -134,6 +145,11 @@ impl WriteHistory {
             self.writes.pop_front();
         }
         self.writes.push_back(write);
+    }
+
+    /// Forgets the batches in `rectangle`, whose further writes go to another peer.
+    pub fn remove_writes(&mut self, rectangle: &Rectangle) {
+        self.writes.retain(|write| !rectangle.contains_key(&write.key));
     }
 
     /// Iterates over the recent batches in `interval`, newest first.

@@ -4,46 +4,61 @@ use std::time::Duration;
 
 use dorado_core::{
     KeyInterval,
-    load::{LoadLevel, MeanLoad, RecentWrite, WriteHistory},
+    load::{LoadLevel, MeanLoad, RecentWrite, Weight, WriteHistory},
     placement::PeerLoad,
     relocation::Forecast,
 };
 
 use crate::strategies::*;
 
-#[test]
-fn gossip_tracks_the_mean_of_growing_skewed_loads() {
+/// Returns the sorted estimates of 100 peers over the true mean, after `exchange_count` seconds with one
+/// exchange each. Writes end after `write_seconds`.
+fn simulate_gossip(write_seconds: usize, exchange_count: usize) -> [f32; 100] {
     // Every tenth peer grows 11 times as fast, so the mean rate is 200.
-    let get_rate = |peer: usize| if peer.is_multiple_of(10) { 1100.0 } else { 100.0 };
+    let get_bytes = |peer: usize, second: usize| {
+        (if peer.is_multiple_of(10) { 1100 } else { 100 }) * second.min(write_seconds) as i64
+    };
     let mut estimates = [MeanLoad::default(); 100];
-    for second in 1..=300 {
-        let now = Duration::from_secs(second as u64);
+    for second in 0..=exchange_count {
         for peer in 0..100 {
-            let own = LoadLevel {
-                bytes: get_rate(peer) * second as f32,
-                bytes_per_second: get_rate(peer),
-            };
+            let bytes = get_bytes(peer, second);
+            // As in `WriteHistory`, the rate falls only slowly after the writes.
+            let bytes_per_second = bytes as f32 / second.max(1) as f32;
+            let own = LoadLevel { bytes: bytes as f32, bytes_per_second };
             let partner_index =
                 usize::from(build_hashed_contact(second * 100 + peer).id.0[0]) % 100;
-            let partner = estimates[partner_index].get_level(now);
-            estimates[peer].merge_estimate(partner, own, now);
+            let partner = estimates[partner_index].get_level(get_bytes(partner_index, second));
+            estimates[peer].merge_estimate(partner, own, Weight::default(), bytes);
         }
     }
-    let mut ratios =
-        estimates.map(|mean| mean.get_level(Duration::from_secs(300)).bytes / 60_000.0);
+    let mean_bytes = 200.0 * exchange_count.min(write_seconds) as f32;
+    let mut ratios: [f32; 100] = std::array::from_fn(|peer| {
+        estimates[peer].get_level(get_bytes(peer, exchange_count)).bytes / mean_bytes
+    });
     ratios.sort_by(f32::total_cmp);
-    // The fast peers weigh their own load, and overestimate the mean.
-    assert!(ratios[0] > 0.75 && (ratios[50] - 1.0).abs() < 0.12 && ratios[99] < 1.8, "{ratios:?}");
+    ratios
+}
+
+#[test]
+fn gossip_tracks_the_mean_of_skewed_loads_during_and_after_writes() {
+    for (write_seconds, exchange_count) in [(300, 300), (10, 30), (10, 60)] {
+        let ratios = simulate_gossip(write_seconds, exchange_count);
+        // The fast peers weigh their own load, and overestimate the mean.
+        assert!(
+            ratios[0] > 0.75 && (ratios[50] - 1.0).abs() < 0.12 && ratios[99] < 1.8,
+            "after {exchange_count} s: {ratios:?}"
+        );
+    }
 }
 
 #[test]
 fn an_invalid_estimate_is_ignored() {
     let level = LoadLevel { bytes: 100.0, bytes_per_second: 0.0 };
     let mut mean = MeanLoad::default();
-    mean.merge_estimate(level, level, Duration::ZERO);
+    mean.merge_estimate(level, level, Weight::default(), 0);
     for bytes in [f32::NAN, f32::INFINITY, -1.0] {
-        mean.merge_estimate(LoadLevel { bytes, ..level }, level, Duration::ZERO);
-        assert_eq!(mean.get_level(Duration::ZERO), level);
+        mean.merge_estimate(LoadLevel { bytes, ..level }, level, Weight::default(), 0);
+        assert_eq!(mean.get_level(0), level);
     }
 }
 

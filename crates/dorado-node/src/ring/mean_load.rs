@@ -9,7 +9,8 @@ const MIN_TRAVERSAL_COUNT: u64 = 4;
 
 impl Ring {
     pub fn get_mean_load(&self) -> LoadLevel {
-        self.membership.lock().mean_load.get_level(self.runtime.now())
+        let mean_load = self.membership.lock().mean_load;
+        mean_load.get_level(self.local_store.get_growth_bytes())
     }
 
     pub fn get_weight(&self) -> Weight {
@@ -26,8 +27,10 @@ impl Ring {
     }
 
     pub(super) fn merge_mean_load(&self, estimate: LoadLevel) {
-        let own_level = self.local_store.get_load_level(self.get_weight());
-        self.membership.lock().mean_load.merge_estimate(estimate, own_level, self.runtime.now());
+        let weight = self.get_weight();
+        let own_level = self.local_store.get_load_level(weight);
+        let growth_bytes = self.local_store.get_growth_bytes();
+        self.membership.lock().mean_load.merge_estimate(estimate, own_level, weight, growth_bytes);
     }
 
     pub(super) fn update_weight(&self) {

@@ -119,6 +119,9 @@ pub trait LocalStore: Send + Sync {
 
     /// Returns the stored and the recently written bytes, relative to `weight`.
     fn get_load_level(&self, weight: Weight) -> LoadLevel;
+
+    /// Returns the net bytes that writes, deletes and expiry have added to slots since the store opened.
+    fn get_growth_bytes(&self) -> i64;
 }
 
 /// Is told of every descriptor that the ring learns, before the caller that learned it goes on.

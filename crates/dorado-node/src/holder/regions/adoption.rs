@@ -158,6 +158,9 @@ impl RegionStore {
         if !held.has_spare() {
             self.changed_keys.lock().remove_rectangle(&rectangle);
         }
+        if held.slot_index.is_none() {
+            self.write_history.lock().remove_writes(&rectangle);
+        }
         state.regions.insert(rectangle, held);
     }
 

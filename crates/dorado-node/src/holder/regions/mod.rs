@@ -343,4 +343,8 @@ impl LocalStore for RegionStore {
             bytes_per_second: weight.normalize(self.compute_write_rate(&KeyInterval::default())),
         }
     }
+
+    fn get_growth_bytes(&self) -> i64 {
+        RegionStore::get_growth_bytes(self)
+    }
 }
