@@ -16,6 +16,9 @@ const MIN_WINDOW_SIZE: usize = 28;
 const MAX_SLOW_FRACTION: f64 = 0.7;
 /// A relayed byte takes two uplinks and twice the time, and the relay shares its own among its clients.
 const RELAYED_UPLINK_DIVISOR: u64 = 4;
+/// Until this fraction of the peers have a position, a peer takes its first one only with a slot. The
+/// positions then follow a bulk load, instead of all lying in its first keys.
+const MIN_POSITIONED_FRACTION: f64 = 0.75;
 
 /// Returns the number of peers from which a range's holders are drawn.
 pub fn get_window_size(peer_count: usize) -> usize {
@@ -55,8 +58,22 @@ impl RoutingTable {
         window.map(|(_, (_, contact))| contact).collect()
     }
 
+    /// Iterates over the live peers that have yet to take a position.
+    pub fn list_unpositioned_peers(&self) -> impl Iterator<Item = Contact> {
+        let entries = self.get_ring().walk_from(&RingPoint::from_end(None));
+        entries.take_while(|(position, _)| position.is_empty()).map(|(_, contact)| contact)
+    }
+
+    /// Returns true if so few peers have a position that the data has yet to spread over the network.
+    pub fn is_data_unspread(&self) -> bool {
+        let entries = self.get_ring().walk_from(&RingPoint::from_end(None));
+        let positioned = entries.skip_while(|(position, _)| position.is_empty());
+        let positioned_count: f64 = positioned.map(|entry| self.get_rank_weight(entry)).sum();
+        positioned_count < MIN_POSITIONED_FRACTION * self.estimate_peer_count() as f64
+    }
+
     /// Returns true if this peer is too far from `interval` to keep a slot in it. Only this peer
-    /// knows all the peers in between, so the others ask it.
+    /// knows all the peers in between, so the others ask it. A peer without a position is near every range.
     pub fn is_misplaced(&self, interval: &KeyInterval) -> bool {
         let own = self.get_own_record();
         let is_reached = |entries: &mut dyn Iterator<Item = RingEntry>| {
@@ -69,7 +86,8 @@ impl RoutingTable {
         };
         let ring = self.get_ring();
         let end = interval.end.as_ref().map_or(RingPoint::from_end(None), RingPoint::before_key);
-        !interval.contains_key(&own.position)
+        !own.position.is_empty()
+            && !interval.contains_key(&own.position)
             && !is_reached(&mut ring.walk_from(&RingPoint::before_key(&interval.start)).rev())
             && !is_reached(&mut ring.walk_from(&end))
     }

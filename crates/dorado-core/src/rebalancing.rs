@@ -78,6 +78,17 @@ impl MoveContext {
         }
     }
 
+    /// Returns true if the slot, once `entering` has it, would move on to `candidate` for their loads.
+    pub fn would_move_again(&self, entering: &PeerLoad, candidate: &PeerLoad) -> bool {
+        let holder = PeerLoad {
+            load_bytes: entering.load_bytes.saturating_add(self.slot_bytes),
+            written_bytes_per_second: (entering.written_bytes_per_second)
+                .saturating_add(self.written_bytes_per_second),
+            ..entering.clone()
+        };
+        self.compare_loads(&holder, candidate).is_worthwhile
+    }
+
     fn is_shared(&self, peer: PeerId) -> bool {
         self.preceding_holders.is_some_and(|peers| peers.contains(&peer))
     }
@@ -178,5 +189,14 @@ mod tests {
             let candidates = [(contact, create_load(reserve_bytes, 0))];
             assert_eq!(choose_move(&holders, &candidates, &context), expected);
         }
+    }
+
+    #[test]
+    fn slot_would_move_again_only_from_a_peer_that_it_overloads() {
+        let create_load = |load_bytes| PeerLoad { load_bytes, ..PeerLoad::default() };
+        let mean = LoadLevel { bytes: 1000.0, bytes_per_second: 0.0 };
+        let context = MoveContext { slot_bytes: 100, mean, ..MoveContext::default() };
+        assert!(!context.would_move_again(&create_load(1200), &create_load(700)));
+        assert!(context.would_move_again(&create_load(1300), &create_load(700)));
     }
 }

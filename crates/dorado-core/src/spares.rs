@@ -214,17 +214,33 @@ pub fn take_best_spare(
     slot_bytes: u64,
 ) -> Option<Candidate> {
     candidates.retain(|(_, load)| load.can_keep_spare(slot_bytes));
-    // A count rises with the appointment, while the bytes arrive only later.
-    let rank = |load: &PeerLoad| {
-        (
-            count_zone_members(&load.zone, [holder]),
-            count_zone_members(&load.zone, members),
-            load.is_misplaced,
-            load.weight.normalize(load.spares.spare_count) as u64,
-        )
-    };
-    let best_index = (0..candidates.len()).min_by_key(|&index| rank(&candidates[index].1))?;
+    let best_index = (0..candidates.len())
+        .min_by_key(|&index| rank_spare(&candidates[index].1, holder, members))?;
     Some(candidates.swap_remove(best_index))
+}
+
+/// Returns true if `outgoing`, whose slot moves to `holder`, should take the place of the slot's `spare`.
+///
+/// It has the copy already, so this spreads the spares that splits inherit without any transfer.
+pub fn should_replace_spare(
+    outgoing: &PeerLoad,
+    spare: &PeerLoad,
+    holder: &PeerLoad,
+    members: &[PeerLoad],
+) -> bool {
+    let mut outgoing = outgoing.clone();
+    outgoing.spares.spare_count += 1;
+    rank_spare(&outgoing, holder, members) < rank_spare(spare, holder, members)
+}
+
+/// A count rises with the appointment, while the bytes arrive only later.
+fn rank_spare(load: &PeerLoad, holder: &PeerLoad, members: &[PeerLoad]) -> impl Ord + use<> {
+    (
+        count_zone_members(&load.zone, [holder]),
+        count_zone_members(&load.zone, members),
+        load.is_misplaced,
+        load.weight.normalize(load.spares.spare_count) as u64,
+    )
 }
 
 #[cfg(test)]
@@ -261,5 +277,19 @@ mod tests {
         assert_eq!(create_budget(300).get_excess_bytes(), 0);
         assert_eq!(create_budget(301).get_excess_bytes(), 76);
         assert!(create_budget(301).accepts_updates());
+    }
+
+    #[test]
+    fn outgoing_holder_replaces_a_spare_with_more_spares_unless_it_shares_the_zone() {
+        let create_load = |zone: &str, spare_count| PeerLoad {
+            zone: zone.into(),
+            spares: SpareLoad { spare_count, room_bytes: 0 },
+            ..PeerLoad::default()
+        };
+        let (spare, holder) = (create_load("a", 5), create_load("b", 0));
+        for (zone, spare_count, expected) in [("c", 3, true), ("c", 4, false), ("b", 0, false)] {
+            let outgoing = create_load(zone, spare_count);
+            assert_eq!(should_replace_spare(&outgoing, &spare, &holder, &[]), expected);
+        }
     }
 }

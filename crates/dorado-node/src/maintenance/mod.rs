@@ -108,6 +108,8 @@ pub struct Maintenance {
     health: HealthMonitor,
     /// Signals an epoch at which every holder is recorded as synced.
     garbage_wakeup: Notify,
+    /// Signals that this peer has entries from which it can draw its first position.
+    first_slot_signal: Notify,
 }
 
 impl Maintenance {
@@ -134,6 +136,7 @@ impl Maintenance {
             spare_transfers: SpareTransfers::default(),
             health: HealthMonitor::default(),
             garbage_wakeup: Notify::new(),
+            first_slot_signal: Notify::new(),
         }
     }
 

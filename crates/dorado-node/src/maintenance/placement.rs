@@ -13,7 +13,7 @@ use dorado_core::{
     rebalancing::{MoveContext, choose_move},
     reconfiguration::Successor,
     row::RegionSummary,
-    spares::SpareChange,
+    spares::{SpareChange, should_replace_spare},
     survey::Reports,
 };
 
@@ -220,11 +220,14 @@ impl Maintenance {
         let Some((slot_index, candidate_index)) = choose_move(&loads, &candidates, &context) else {
             return;
         };
-        // An exchange with the slot's spare moves no data.
+        // An exchange with the slot's spare moves no data, unless the spare has to pass the slot on.
         let spares = current.list_spares(slot_index).map(|spare| spare.contact);
         let spares = spares.filter(|contact| self.is_outsider(current, contact)).collect();
         let mut spares = self.ring.probe_for_range(spares, Some(current)).await;
+        let probed_spares = spares.clone();
         spares.retain(|(_, load)| is_required || size_filter.accepts_peer(load));
+        let best_load = &candidates[candidate_index].1;
+        spares.retain(|(_, load)| is_required || !context.would_move_again(load, best_load));
         let contact = match choose_move(&loads, &spares, &context) {
             Some((index, spare_index)) if index == slot_index => spares[spare_index].0,
             _ => candidates[candidate_index].0,
@@ -255,9 +258,19 @@ impl Maintenance {
         );
         let outgoing = successor.get_descriptor().slots[slot_index].contact;
         successor.replace_holder(slot_index, contact, incarnation);
-        if !loads[slot_index].can_keep_spare(context.slot_bytes) {
-            successor.change_spares(SpareChange::Remove(outgoing.id));
-        } else if !successor.get_descriptor().has_spare(slot_index) {
+        let mut staying_loads = loads;
+        let outgoing_load = staying_loads.remove(slot_index);
+        if !outgoing_load.can_keep_spare(context.slot_bytes) {
+            return successor.change_spares(SpareChange::Remove(outgoing.id));
+        }
+        for (spare, spare_load) in &probed_spares {
+            if successor.get_descriptor().find_spare(spare.id) == Some(slot_index)
+                && should_replace_spare(&outgoing_load, spare_load, &load, &staying_loads)
+            {
+                successor.change_spares(SpareChange::Remove(spare.id));
+            }
+        }
+        if !successor.get_descriptor().has_spare(slot_index) {
             let spare = EarlierHolder { contact: outgoing, slot_index: slot_index as u8 };
             successor.change_spares(SpareChange::Add(spare));
         }
@@ -362,7 +375,14 @@ impl Maintenance {
             true => {
                 table.get_ring().walk_around(&descriptor.interval).map(|(_, peer)| peer).collect()
             }
-            false => table.find_window(&descriptor.interval),
+            false => {
+                let mut window = table.find_window(&descriptor.interval);
+                // A peer without a position takes one in the range that gives it a slot.
+                window.extend(table.list_unpositioned_peers());
+                window.sort_unstable();
+                window.dedup();
+                window
+            }
         }
     }
 

@@ -19,7 +19,8 @@ impl Maintenance {
     pub async fn run_relocation(self: Arc<Self>) {
         let mut schedule = RelocationSchedule::new(self.timing.failure_timeout);
         loop {
-            self.runtime.sleep(self.runtime.add_jitter(schedule.interval)).await;
+            let interval = self.runtime.add_jitter(schedule.interval);
+            self.runtime.run_with_timeout(interval, self.first_slot_signal.notified()).await;
             if !self.ring.is_initialized() {
                 continue;
             }
@@ -40,13 +41,18 @@ impl Maintenance {
         if has_position && !forecast.is_light(&own_load) {
             return None;
         }
+        if !has_position {
+            // A peer that already holds data stays with it when it takes its first position.
+            if self.list_tasks().iter().any(|task| task.has_slot_in_divided_keys()) {
+                return Some(self.holder.draw_site()?.position);
+            }
+            if self.ring.get_table().is_data_unspread() {
+                return None;
+            }
+        }
         let sample = self.ring.probe_candidates(self.sample_uniformly(SAMPLE_SIZE)).await;
         let loads = sample.iter().map(|(_, load)| load);
         let (target, _) = sample[forecast.choose_target(&own_load, has_position, loads)?];
-        // A peer that already holds data stays with it when it takes its first position.
-        if !has_position && own_load.slot_count > 0 {
-            return Some(self.holder.draw_site()?.position);
-        }
         let probe =
             self.ring.send_control(target, Probe { includes_site: true, ..Probe::default() });
         let Site { position, mut window_sample } = self.ring.rpc.await_briefly(probe).await?.site?;

@@ -157,6 +157,11 @@ impl RangeTask {
             && self.range.epoch == piece.value.region.descriptor.epoch
     }
 
+    /// Returns true if this peer holds a slot of a range that has only a part of the keys.
+    pub fn has_slot_in_divided_keys(&self) -> bool {
+        self.slot_index.is_some() && self.range.rectangle.interval != Default::default()
+    }
+
     pub fn request_check(&self) {
         self.state.lock().is_check_requested = true;
         self.wakeup.notify_one();

@@ -136,6 +136,11 @@ impl Maintenance {
         }
         let serve_slot = async {
             self.sync_range(&task, slot_index).await;
+            if task.has_slot_in_divided_keys()
+                && self.ring.get_table().get_own_record().position.is_empty()
+            {
+                self.first_slot_signal.notify_one();
+            }
             self.wait_while_spreading(&task.route.descriptor).await;
             self.maintain_fragments(&task, slot_index).await;
         };

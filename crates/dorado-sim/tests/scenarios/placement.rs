@@ -147,3 +147,24 @@ fn moves_in_a_young_network_leave_one_spare_for_each_slot() {
         }
     });
 }
+
+/// Positions that were all drawn from the first keys of a load made the later holders misplaced.
+#[test]
+fn peers_of_a_young_network_take_their_positions_with_their_first_slots() {
+    run_script(build_options(8), async |cluster| {
+        cluster.start_network(PEER_COUNT).await.unwrap();
+        put_values(cluster, 0, 10, 100).await;
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        wait_until_stable(cluster).await;
+        assert!(cluster.list_ranges().len() > 1);
+        for peer in 0..PEER_COUNT {
+            let status = cluster.get_node(peer).unwrap().get_status();
+            let has_held_slot = status.fragments_written + status.fragments_repaired > 0;
+            if status.range_count > 0 {
+                assert!(!status.position.is_empty(), "holder {peer} has no position");
+            } else if !has_held_slot && status.region_count == 0 {
+                assert!(status.position.is_empty(), "empty peer {peer} has a position");
+            }
+        }
+    });
+}
