@@ -195,6 +195,8 @@ define_timing!(timeout =>
     mature_epoch_age: timeout,
     /// The age from which a healthy range ends an epoch only to raise its cutoffs.
     expiry_epoch_age: timeout * 5,
+    /// The age from which an epoch ends only for a holder's new address, if every peer knows every other.
+    address_epoch_age: timeout * 100,
     /// The longest time by which a late commit postpones the seal of a purge.
     max_seal_delay: timeout * 20,
     /// The time without a move after which a range stops spreading.

@@ -156,6 +156,7 @@ impl Simulation {
             failure_start: Some(Duration::from_secs_f64(slot.transition_s)),
         };
         SurveyResult {
+            defers_addresses: false,
             reports: Reports((0..SLOT_COUNT).map(create_report).collect()),
             holder_health: range.slots.map(get_health),
             return_grace: self.grace.grace,

@@ -47,6 +47,8 @@ pub struct SurveyResult {
     pub requested_closure: Option<ClosedLoss>,
     /// The changes of the spares that peers have asked for.
     pub spare_changes: Vec<SpareChange>,
+    /// True if a holder's new address is no reason for an epoch yet. It then joins any other change.
+    pub defers_addresses: bool,
     /// The time of the survey's end.
     pub now: Duration,
 }
@@ -185,10 +187,16 @@ impl Round {
         let reports = &self.survey.reports;
         let next = self.successor.get_descriptor();
         let has_new_holder = next.slots.iter().any(|slot| slot.entry_epoch == next.epoch);
+        let mut compared = Descriptor { epoch: current.epoch, ..next.clone() };
+        if self.survey.defers_addresses {
+            for (slot, current_slot) in compared.slots.iter_mut().zip(&current.slots) {
+                slot.contact.address = current_slot.contact.address;
+            }
+        }
         // Every epoch costs clients a retry, so other changes wait until the holders have settled.
         let has_settled_change = self.get_settled_slots()
             == reports.get_slots_with_role(Role::Unsynced)
-            && Descriptor { epoch: current.epoch, ..next.clone() } != *current;
+            && compared != *current;
         // Pending fragments stay until every holder is recorded, and they delay a holder's settling.
         let blocked = reports.select_slots(|report| {
             report.summary.unreferenced_count >= MIN_BLOCKED_UNREFERENCED_COUNT

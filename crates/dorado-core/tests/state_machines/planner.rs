@@ -24,6 +24,7 @@ fn create_survey(reports: Reports, suspicion: Suspicion, now: Duration) -> Surve
     let holder_health = std::array::from_fn(get_health);
     SurveyResult {
         spare_changes: Vec::new(),
+        defers_addresses: false,
         reports,
         holder_health,
         return_grace: None,
@@ -145,4 +146,21 @@ fn alignment_moves_one_slot_and_marks_the_range_as_merging() {
     let Some(PlanStep::Propose(decree)) = planner.poll_step() else { panic!("no proposal") };
     assert!(decree.successors[0].is_merging);
     assert_eq!(decree.successors[0].find_slot(create_contact(20).id), Some(2));
+}
+
+#[test]
+fn deferred_address_starts_no_epoch_but_joins_another_change() {
+    let address = ([192, 0, 2, 1], 7).into();
+    for (defers_addresses, needs_new_epoch, expects_proposal) in
+        [(true, false, false), (true, true, true), (false, false, true)]
+    {
+        let mut reports = create_reports(&[]);
+        let report = reports.0[4].as_mut().unwrap();
+        (report.address, report.needs_new_epoch) = (address, needs_new_epoch);
+        let survey = create_survey(reports, Suspicion::None, Duration::ZERO);
+        let steps = run_round(&mut create_planner(), SurveyResult { defers_addresses, ..survey });
+        let proposal = steps.iter().find(|step| step.starts_with("Propose"));
+        assert_eq!(proposal.is_some(), expects_proposal, "{steps:?}");
+        assert!(proposal.is_none_or(|step| step.contains("192.0.2.1:7")), "{steps:?}");
+    }
 }

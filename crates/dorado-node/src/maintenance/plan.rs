@@ -108,8 +108,12 @@ impl Maintenance {
             has_suspect.then(|| self.ring.rpc.get_health().get_return_grace(now)).flatten();
         let requested_closure = task.state.lock().requested_closure.clone();
         let spare_changes = task.state.lock().spare_changes.clone();
+        // Callers prefer the address in their routing tables, and each change of a relay is a new one.
+        let defers_addresses = !self.ring.get_table().is_full()
+            && now < task.start_time + self.timing.address_epoch_age;
         SurveyResult {
             spare_changes,
+            defers_addresses,
             reports: reports.clone(),
             holder_health,
             return_grace,
