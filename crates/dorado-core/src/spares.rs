@@ -230,7 +230,8 @@ pub fn should_replace_spare(
 ) -> bool {
     let mut outgoing = outgoing.clone();
     outgoing.spares.spare_count += 1;
-    rank_spare(&outgoing, holder, members) < rank_spare(spare, holder, members)
+    outgoing.spares.spare_count < spare.spares.spare_count
+        && rank_spare(&outgoing, holder, members) < rank_spare(spare, holder, members)
 }
 
 /// A count rises with the appointment, while the bytes arrive only later.
