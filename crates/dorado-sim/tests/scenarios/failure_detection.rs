@@ -73,7 +73,7 @@ fn one_failed_call_does_not_replace_a_holder_although_the_return_grace_is_zero()
 #[test]
 #[should_panic(expected = "expected a grace of zero")]
 fn holder_that_is_killed_during_a_survey_and_a_put_is_replaced_at_once() {
-    pin_seed(6);
+    pin_seed(68);
     assert_only_a_kill_replaces_a_holder_at_once(true);
 }
 
