@@ -18,6 +18,8 @@ mod liveness;
 mod nat;
 mod outbox;
 mod pacer;
+#[doc(hidden)]
+pub mod parsers;
 mod pool;
 mod quic;
 mod receiver;

@@ -34,6 +34,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, OnceCell, mpsc, oneshot, watch};
 
+pub use self::service::reencode_service_message;
 pub(crate) use self::{
     datagram_queue::DatagramQueue,
     datagrams::{forward_datagram, receive_datagram},

@@ -6,11 +6,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use dorado_core::{Contact, PeerId, wire};
+use dorado_core::{Contact, PeerId, packing, wire};
 use dorado_net::{CallError, Destination, Reachability, TrafficClass};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{dial, handshake::HandshakeOffer, reachability, registration, relay_load::RelayOffer};
+use super::{
+    dial, handshake::HandshakeOffer, reachability, registration, relay_load::RelayOffer,
+    routes::Announcement,
+};
 use crate::{
     connection::{Connection, PendingCall},
     frame::FrameKind,
@@ -178,4 +181,18 @@ pub(crate) async fn answer_request(
             wire::encode(&())
         }
     })
+}
+
+/// Decodes `message` as the type that `type_index` selects, and encodes it again.
+pub fn reencode_service_message(type_index: u8, message: &Bytes) -> Option<Bytes> {
+    fn reencode<T: Serialize + DeserializeOwned>(message: &Bytes) -> Option<Bytes> {
+        wire::decode::<T>(message).ok().map(|value| wire::encode(&value))
+    }
+    match type_index {
+        0 => reencode::<Request>(message),
+        1 => reencode::<ProbeReply>(message),
+        2 => reencode::<RegisterReply>(message),
+        3 => reencode::<ConnectReply>(message),
+        _ => packing::decode::<Announcement>(message).ok().map(|value| packing::encode(&value)),
+    }
 }

@@ -6,7 +6,7 @@ mod dashboard;
 mod delete_range;
 mod follow;
 mod import;
-mod mirror;
+pub mod mirror;
 mod output;
 mod precondition;
 mod readings;

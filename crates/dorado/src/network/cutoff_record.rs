@@ -21,7 +21,7 @@ const RECORD_NAME: &str = "retention-cutoffs";
 const FORMAT_VERSION: u8 = 1;
 
 /// Its pieces cover every key.
-pub(super) struct CutoffRecord(RangeMap<Cutoffs>);
+pub struct CutoffRecord(RangeMap<Cutoffs>);
 
 fn parse_rectangle(range: &RangeState) -> Option<Rectangle> {
     let (index, count) = range.partition.as_deref().unwrap_or("0/1").split_once('/')?;
@@ -43,13 +43,15 @@ impl CutoffRecord {
         CutoffRecord(map)
     }
 
-    fn decode(bytes: &[u8]) -> anyhow::Result<CutoffRecord> {
+    /// Parses the contents of the file.
+    pub fn decode(bytes: &[u8]) -> anyhow::Result<CutoffRecord> {
         let (&version, pieces) = bytes.split_first().context("it is empty")?;
         ensure!(version == FORMAT_VERSION, "format version {version}, expected {FORMAT_VERSION}");
         Ok(CutoffRecord::from_pieces(packing::decode(pieces)?))
     }
 
-    fn encode(&self) -> Vec<u8> {
+    /// Returns the contents of the file.
+    pub fn encode(&self) -> Vec<u8> {
         let pieces = self.0.iter().filter(|piece| piece.value.get_step_count() > 0);
         let pieces = Vec::from_iter(pieces.map(|piece| (&piece.rectangle, &piece.value)));
         [&[FORMAT_VERSION][..], &packing::encode(&pieces)].concat()
@@ -75,7 +77,7 @@ impl CutoffRecord {
     }
 
     /// Raises the cutoffs of a proposed `descriptor` to the recorded ones.
-    pub(super) fn raise_cutoffs(&self, descriptor: &mut Descriptor) {
+    pub fn raise_cutoffs(&self, descriptor: &mut Descriptor) {
         let recorded = self.find_cutoffs(&descriptor.get_rectangle());
         descriptor.cutoffs = descriptor.cutoffs.raise(&recorded, &descriptor.interval);
     }

@@ -34,14 +34,14 @@ pub struct EnrolArguments {
 }
 
 #[derive(Debug, PartialEq)]
-struct Volunteer {
+pub struct Volunteer {
     name: String,
     station: String,
     cells: Vec<String>,
 }
 
 /// Returns the header and the rows of `text`. Fails at the first invalid row.
-fn parse_volunteers(text: &str) -> anyhow::Result<(Vec<String>, Vec<Volunteer>)> {
+pub fn parse_volunteers(text: &str) -> anyhow::Result<(Vec<String>, Vec<Volunteer>)> {
     for delimiter in DELIMITERS {
         let mut builder = csv::ReaderBuilder::new();
         builder.delimiter(delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);

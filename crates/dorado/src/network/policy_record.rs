@@ -18,7 +18,8 @@ struct PolicyFile {
     policy: RetentionPolicy,
 }
 
-fn parse_policy(text: &str) -> anyhow::Result<RetentionPolicy> {
+/// Parses the file of the last signed policy.
+pub fn parse_policy(text: &str) -> anyhow::Result<RetentionPolicy> {
     let PolicyFile { format_version: version, policy } = serde_json::from_str(text)?;
     ensure!(version == FORMAT_VERSION, "format version {version}, expected {FORMAT_VERSION}");
     Ok(policy)

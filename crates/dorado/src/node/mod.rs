@@ -8,7 +8,7 @@ mod identity_scrub;
 mod join;
 mod limits;
 mod log_limit;
-mod monthly_limit;
+pub mod monthly_limit;
 mod position_file;
 mod stop_watchdog;
 mod stopped_peer;

@@ -112,6 +112,12 @@ pub async fn run_mirror(arguments: MirrorArguments) -> anyhow::Result<ExitCode> 
     Ok(if report.complete { ExitCode::SUCCESS } else { INCOMPLETE_EXIT_CODE.into() })
 }
 
+/// Opens the mirror in `directory`, and returns the start of each chunk that a run would compare.
+pub fn open_chunks(directory: PathBuf, network: String) -> anyhow::Result<Vec<String>> {
+    let digests = Mirror::open(directory, network, false)?.state.chunks.list_digests();
+    Ok(digests.into_iter().map(|(start, ..)| start).collect())
+}
+
 impl Mirror {
     fn open(directory: PathBuf, network: String, should_prune: bool) -> anyhow::Result<Mirror> {
         let state_path = directory.join(STATE_FILE_NAME);

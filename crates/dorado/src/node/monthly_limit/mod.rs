@@ -46,7 +46,8 @@ fn encode_usage(usage: MonthlyUsage) -> String {
     format!("{:FILE_BYTES$}", serde_json::to_string(&file).expect("it has only integers"))
 }
 
-fn parse_usage(text: &str) -> anyhow::Result<MonthlyUsage> {
+/// Parses the file of the totals.
+pub fn parse_usage(text: &str) -> anyhow::Result<MonthlyUsage> {
     let UsageFile { format_version: version, usage } = serde_json::from_str(text)?;
     ensure!(version == FORMAT_VERSION, "format version {version}, expected {FORMAT_VERSION}");
     Ok(usage)
