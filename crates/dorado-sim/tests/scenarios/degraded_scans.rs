@@ -197,6 +197,6 @@ fn scan_returns_the_values_between_scattered_gaps_and_names_the_keys_that_it_lac
         let cost = measure_scan(cluster, reader, "scattered, 10th on an earlier holder").await;
         assert_eq!(cost.record_count, KEY_COUNT);
         assert!(cost.received_bytes < 2 * TOTAL_VALUE_BYTES, "{cost:?}");
-        assert_eq!(named_counts.lock().iter().sum::<usize>(), KEY_COUNT - results.len());
+        assert_eq!(*named_counts.lock(), [KEY_COUNT - results.len()]);
     });
 }

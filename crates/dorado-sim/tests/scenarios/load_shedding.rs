@@ -238,6 +238,16 @@ fn coordinator_sends_few_of_the_puts_that_holders_would_refuse() {
 
 #[test]
 fn holders_can_refuse_only_the_first_page_of_a_scan() {
+    // Without the ends of its pages, one task reads all of them.
+    assert_only_the_first_page_is_refusable(false);
+}
+
+#[test]
+fn holders_can_refuse_no_page_that_a_scan_reads_ahead() {
+    assert_only_the_first_page_is_refusable(true);
+}
+
+fn assert_only_the_first_page_is_refusable(lists_page_ends: bool) {
     run_script(build_options(1000), async |cluster| {
         cluster.start_network(14).await.unwrap();
         put_values(cluster, 0, 40, 100).await;
@@ -246,9 +256,11 @@ fn holders_can_refuse_only_the_first_page_of_a_scan() {
         block_placement(cluster, reader);
         wait_until_ready(cluster, reader).await;
         wait_until_stable(cluster).await;
-        // Without the ends of its pages, one task reads all of them.
-        cluster.get_network().add_filter(|message| match message.decode_request() {
-            Some(Request::Peer(PeerRequest::ListPageEnds(_))) => Verdict::Reset,
+        let listings = record_requests(cluster, |_, request| {
+            matches!(request, Request::Peer(PeerRequest::ListPageEnds(_))).then_some(())
+        });
+        cluster.get_network().add_filter(move |message| match message.decode_request() {
+            Some(Request::Peer(PeerRequest::ListPageEnds(_))) if !lists_page_ends => Verdict::Reset,
             _ => Verdict::Deliver,
         });
         let reads = record_requests(cluster, |_, request| match request {
@@ -259,6 +271,7 @@ fn holders_can_refuse_only_the_first_page_of_a_scan() {
         });
         let (records, _) = cluster.scan_keys(reader, KeyInterval::default()).await.unwrap();
         assert_eq!(records.len(), 40);
+        assert!(!listings.lock().is_empty(), "the scan has not asked for the ends of its pages");
         let mut refusable_starts = Vec::from_iter(
             reads
                 .lock()

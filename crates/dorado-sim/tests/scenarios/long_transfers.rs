@@ -27,7 +27,9 @@ fn run_with_slow_peer(bytes_per_second: u64, script: impl AsyncFnOnce(&Cluster, 
         script(cluster, holders, slow_peer).await;
         scan_all(cluster, slow_peer).await;
         // The final check limits the duration of a get, whatever the link.
-        cluster.crash_peer(slow_peer, CrashKind::Kill);
+        let (network, link) = (cluster.get_network(), LinkOptions::default());
+        network.set_uplink(slow_peer, link.uplink_bytes_per_second);
+        network.set_downlink(slow_peer, link.downlink_bytes_per_second);
     });
 }
 

@@ -68,7 +68,7 @@ fn scan_on_equal_links_receives_each_fragment_once() {
 #[test]
 fn scan_of_large_values_takes_the_fragments_of_six_slow_holders_from_spares() {
     let [(duration, traffic_ratio)] = measure_scans(20, 100_000, 6);
-    assert!(duration < Duration::from_secs(2), "{duration:?}");
+    assert!(duration < Duration::from_millis(1500), "{duration:?}");
     assert!(traffic_ratio < 1.55, "{traffic_ratio}");
 }
 
@@ -125,4 +125,14 @@ fn blocks_arrive_while_the_quorum_is_late_and_the_quorum_still_decides_the_versi
         assert!(early_bytes > 1_500_000 && late_bytes < 600_000, "{early_bytes}, {late_bytes}");
         cluster.get_network().remove_fault(filter);
     });
+}
+
+/// The quorum needs two slow holders, whose entries are as large as their fragments.
+#[test]
+#[should_panic(expected = "the scan waits for slow holders")]
+fn scan_of_small_values_does_not_wait_for_six_slow_holders() {
+    pin_seed(1);
+    for (duration, _) in measure_scans::<3>(5000, 250, 6) {
+        assert!(duration < Duration::from_millis(1500), "the scan waits for slow holders");
+    }
 }

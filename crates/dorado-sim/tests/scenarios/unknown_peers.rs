@@ -45,6 +45,29 @@ fn partitioned_peers_declare_no_loss_while_holders_that_joined_later_are_silent(
     });
 }
 
+/// Other scenarios force a request that names unknown peers, so they would pass if every request did.
+#[test]
+fn declaration_needs_force_only_if_fewer_than_six_holders_answer() {
+    for running_count in [6, 5] {
+        run_on_range_without_spares(28, async |cluster, holders, outsiders| {
+            put_value(cluster, holders[0], KEY).await;
+            kill_peers(cluster, &holders[running_count..]);
+            cluster.sleep(4 * FAILURE_TIMEOUT).await;
+            let proposal = cluster.run_request(outsiders[0], "propose", async |node| {
+                node.propose_loss_declarations(KeyInterval::default(), 1, STEP_TIMEOUT / 10).await
+            });
+            match proposal.await {
+                Ok(page) => assert_eq!((running_count, page.declarations.len()), (6, 1)),
+                Err(error) => assert!(
+                    running_count == 5 && error.to_string().contains("unknown peers"),
+                    "{running_count} holders: {error}"
+                ),
+            }
+            holders[running_count..].iter().for_each(|&peer| cluster.start_peer(peer));
+        });
+    }
+}
+
 /// Starts 10 holders from snapshots without a record of witnesses. They reach only `new_count` peers that joined
 /// after the last write, and `stopped_count` that were stopped during it.
 async fn assert_snapshots_stay_untrusted(
