@@ -7,7 +7,8 @@
 use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
-    Contact, RangeId, maintenance::REPUBLICATION_SURVEY_COUNT, region::Role, survey::Reports,
+    Contact, RangeId, maintenance::REPUBLICATION_SURVEY_COUNT, quorum::COMMIT_QUORUM, region::Role,
+    survey::Reports,
 };
 
 use super::{Maintenance, plan::Planning, schedule::SurveySchedule, task::RangeTask};
@@ -115,7 +116,9 @@ impl Maintenance {
         let is_small = reports
             .find_largest_summary()
             .is_some_and(|summary| summary.entry_count < SMALL_RANGE_ENTRIES);
-        if leadership.divergence_count >= if is_small { 1 } else { 2 } {
+        // New and restarted holders count in the leader's quorum, but not in that of anti-entropy.
+        let can_compare = reports.get_slots_with_role(Role::Synced).len() >= COMMIT_QUORUM;
+        if can_compare && leadership.divergence_count >= if is_small { 1 } else { 2 } {
             task.divergence.notify_one();
         }
         if let Some(decree) = self.plan_decree(task, reports, &mut leadership.planning).await {

@@ -1,7 +1,7 @@
 //! Holders that fail while others run Sync. Every value within its loss budget becomes readable again.
 
 use dorado_core::{quorum::MAX_JOINING_SLOTS, region::Role};
-use dorado_sim::LinkOptions;
+use dorado_sim::{LinkOptions, check_idle_traffic};
 
 use crate::{
     fixture::*,
@@ -211,5 +211,27 @@ fn range_recovers_by_itself_after_the_loss_of_its_new_holders() {
     run_on_range(PEER_COUNT, async |cluster, holders, _| {
         let key = lose_new_holders(cluster, holders).await.remove(0);
         cluster.get(0, key).await.expect("the range waits for an operator");
+    });
+}
+
+/// The leader has a quorum, and sees different entries, but no pass of anti-entropy can succeed.
+#[test]
+fn anti_entropy_falls_idle_while_eight_holders_are_synced() {
+    run_on_range(14, async |cluster, holders, _| {
+        let lagging_holder = holders[13];
+        block_requests(cluster, move |message, request| {
+            message.target == lagging_holder
+                && matches!(
+                    request,
+                    RangeRequest::StoreFragments(_) | RangeRequest::CommitEntries(_)
+                )
+        });
+        put_value(cluster, holders[0], KEY).await;
+        block_sync(cluster);
+        for &peer in &holders[1..=6] {
+            cluster.crash_peer(peer, CrashKind::Kill);
+            cluster.start_peer(peer);
+        }
+        assert_eq!(check_idle_traffic(cluster, 60 * FAILURE_TIMEOUT).await, Ok(()));
     });
 }
