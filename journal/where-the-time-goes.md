@@ -68,3 +68,7 @@ The goal, a p99 of 250 ms at 40, is missed at every step, and the run is invalid
 | One peer for the busiest station | It sends 1,900 writes a second at load 40, and its peer runs 111 at once. That fails above 58 ms a write, which was the median. One machine had 3 in 4 of the failed writes at load 20, and all at load 10. |
 | Readers that preempt each other | 11,544 scans were incomplete because "other writes of its key are in progress". An independent tester found the same livelock among 30 peers. |
 | CPU | Peers, kernel and tunnels used 62% of the median machine at load 40. The profile is flat: the allocator has 4% of a machine, copying 2%, and nothing else of the peer over 1.2%. |
+
+## After the changes
+
+The first question again, and for `large`, which has not run at this size since a979d28. It sends 2.4 times the bytes of `small`, which kept 2 cores 60% busy, so the machines get 4.
