@@ -114,3 +114,56 @@ A fourth reviewer (a model) who wrote none of them read the other changes to tes
 | The two inverted witness tests, and that of an upgrade without inodes | They demand a flag where they demanded trust, and still no epoch. |
 | The scenarios of interrupted declarations | The expected failures are unchanged, and new cases check the archives. |
 | The linearizability checker | It still equals the exhaustive search without conditions. With them it may miss 1% of the wrong histories. |
+
+## Overload, blocks, forced requests and the last fixes
+
+A fifth reviewer (a model) who wrote none of them read the changes to existing tests, checkers, models and faults from `bdb245a` to `bd50a4c8`, and three earlier
+changes that this page had omitted. It also compared the names of all tests with those of `c30ed86`. It ran only the scenarios of the first table and
+`overloaded_holders_keep_their_goodput_and_their_slots`, at `0fb5ac95` with seeds 0 to 19. It ran no mutation.
+
+**Weaker, and restored**
+
+| Change | Now |
+| --- | --- |
+| `scan_returns_the_values_between_scattered_gaps_*` summed the keys of any number of requests. | It demands one request again, and passes. |
+| `holders_can_refuse_only_the_first_page_of_a_scan` blocked the listing of page ends, so it no longer covered pages that are read ahead. | `holders_can_refuse_no_page_that_a_scan_reads_ahead` runs without that block. |
+| The limit for large values from six slow holders rose from 1 s to 2 s, when [the window grew](scan-blocks.md#what-went-wrong). | It is 1.5 s. The scan takes 0.94 to 1.31 s (simulated), so 1 s stays missed with 8 of the 20 seeds. |
+| The scan of small values lost its case of six slow holders, in a commit whose title named only the journal. | **It fails:** 2.9 to 3.3 s against 1.5 s (simulated). `scan_of_small_values_does_not_wait_for_six_slow_holders` is expected to fail, with seed 1, and is a known issue. |
+| `long_transfers.rs` killed its slow peer before the final check, which therefore never used that peer. | The peer gets a fast link instead, and keeps running. |
+| The simulated operator repeats with force any request that names unknown peers. Its scenarios would pass if every declaration needed force. | `declaration_needs_force_only_if_fewer_than_six_holders_answer` demands success without force with 6 holders, and that error with 5. |
+
+**Weaker with a sound reason**
+
+| Change | Reason |
+| --- | --- |
+| `load_of_many_stations_splits_between_them_and_stays_split` allows one more split. | A range's load is an estimate. The fault is a merge of hot ranges, which it now forbids for 20 T instead of 10. The last 10 T allow no change at all. |
+| The simulated operator forces requests while a host is silent, or after an error has asked for it. | Force only lets a request discard more, and the history is still checked. The refusals have scenarios of their own. The counter `operator.unforced_requests` includes the repetitions of the last row above. |
+| Eleven end-to-end commands got `--force`, and `remembered_addresses_with_closed_ports_*` expects a refusal without it. | It is the new rule for unknown peers, which made two expected failures pass. `loss_recovery.rs` still declares without force. |
+| The operator of the seeds declares all remaining ranges at once after half of its time. | The time limit and the checks are unchanged. A single declaration that keeps failing still fails the seed, but slow ones no longer add up. |
+| `put_whose_accept_the_last_step_of_a_purge_refuses_is_acknowledged` is expected to fail. | Its fix let a put replace a delete, and was removed. It is a known issue, and the checker of conditions is stricter again. |
+| `range_that_waits_for_absent_holders_*` restores 3 holders, and the mutation `keep_undecodable_proposal` has another test. | With intact disks the range no longer waits. |
+| The two scenarios of `failure_detection.rs` measure from the first call and from the last reminder. | [Reviewed before](seed-dependent-scenarios.md). The expected failure now pins seed 68 instead of 6. It shows with about 1 seed in 100, so most changes of the peer need a new one. |
+| `write_queue.rs` expects 4 early puts instead of 3. | The window was replaced. The fifth put must still wait, and not for the stalled ones. |
+| A simulated caller cancels a response that it no longer awaits, and bytes count as received after the downlink. | The real transport cancels too. Limits on received bytes are easier to meet, and `scan_receives_few_bytes_although_complete_slots_have_spares` began to pass in the same series of commits. |
+| `spares_give_way_as_the_network_fills` expects 14/20 of the values. | Spares now keep their space, which it asserts. |
+
+**As strict or stricter**
+
+| Change | Reason |
+| --- | --- |
+| `listing.rs`, `spare_holder.rs` and `read_cache.rs`, since small values are read in one step | Counts of requests are exact again, and a repeated scan is compared with its own first one. A first scan asks 14 holders, which they assert. They no longer check that blocks spread over all holders. |
+| The 3 tests of the HTTP load shedder, 2 of the congestion window, 1 of relay loads, 2 of an upload's key order and 1 of a conflict's version are deleted. | So is their code. Its replacements have tests of overload, of loss, of free uplinks and of replayed uploads. |
+| `declaration_that_reached_only_an_isolated_holder_loses_no_write` is deleted. | Its twin without a merge of archives now passes. |
+| `writes_that_return_after_the_closure_are_restored_from_their_export` moved to `archives.rs`. | It has the same fault and the same values. |
+| `spooled_upload_is_not_written_while_its_attempt_cannot_be_recorded` uses an unwritten key. | The upload of a deleted key is now set aside, whether or not its attempt is recorded. |
+| `queued_batches_share_one_commit` counts 2 syncs. | The second is that of the mark. `small_commit_takes_about_one_sync` covers the other case. |
+| The Python tests of frames convert them before a comparison, and expect labels as names. | Values and types are still compared exactly. The frame may have more units than the export. |
+| The model's mutations `IgnoreSeal` and `IgnorePurge` apply to one kind of write each. | Each must still give its counterexample, and a third one was added. |
+| The read-ahead's limit, the test of the mean load, `assert_silence_requires_force`, a refused write in the history, and the expected failures that now pass | Stricter. |
+
+`overloaded_holders_keep_their_goodput_and_their_slots` is unchanged, and marginal: 13.0 to 14.2 scans a second against a limit of 12.7 (simulated).
+
+The new `blocks_arrive_while_the_quorum_is_late_*` overwrites its key during the scan, so either version is right. It can fail on a mixed value, but not on a stale one.
+
+**Known issues.** Each row names a test that is expected to fail. Eleven further such tests have no row: they show the assumptions of
+[the guarantees](indistinguishable-executions.md) and of [import](import-identical-files.md). `stored_record_cannot_have_an_added_field` asserts a panic, and shows no bug.
