@@ -26,4 +26,4 @@ The `small` and `weather` profiles in this setting, runs of 3 minutes, storms, a
 ## Open failures of the simulator
 
 Of 688 fresh seeds from 7200000, seed 7200478 ends with `NoRecovery`: a declaration is refused because of silent peers. At 94cb3649, seeds 60 (`EndlessTraffic`) and 104 (`NoProgress`) failed.
-None is a violation of safety, and none is traced.
+None is a violation of safety. All three were [traced and fixed later](seed-campaigns.md#four-failures-of-liveness).

@@ -128,3 +128,29 @@ same peer at once, fill it, and move away again. Nothing bounds that, so it coul
 
 Counting the reservation against the free space was tried on 24 full peers with about 100 ranges, on 4 seeds. The fill took 661 to 714
 descriptors instead of 877 to 916, but repair after 3 losses fell idle after 33 to 66 s instead of 33 to 36 s. It was dropped.
+
+## Four failures of liveness
+
+Each of the peer's three faults has a scenario that failed before its fix.
+
+**A full range answered `backlogged` for ever** (seed 104 at 94cb3649, `NoProgress`). A full holder says that its slots are moving
+while the network's mean load is under 85% of its own limit. Half of the peers kept no spares and had twice the limit of the others, so the
+mean was probably low for them although no peer had space. At b6819204 the same seed was still refused after 2,000 s. My first guess was the slots that move among the same
+peers: the trace has 3,500 descriptors in that fill, but they end after 100 failure timeouts.
+
+| Option | Verdict |
+| --- | --- |
+| Scale the mean by each peer's share of spares | Not built. Only the simulator mixes them, and unreachable peers have the same effect. |
+| Let the answer expire after 60 failure timeouts of refusals in which the holder's load has not fallen | Chosen. The scenario blocks the probes of the 14 empty peers. |
+
+**Anti-entropy never fell idle** (seed 60 at 94cb3649, `EndlessTraffic`). After excess deaths a range had 5 synced holders with different
+entries, and 5 that could not finish Sync. Its leader had a quorum and started a pass after each survey, but a pass needs 9 synced
+holders, so each ran to its timeout. The seed passed at b6819204 only because its trace had changed. The leader now starts none below 9.
+
+**A delete outlived 8 timeouts** (seed 8001161, `RequestHang`). With 3 slow holders the answers of the others expire, and each
+doubling of their allowed age counts as progress. A round has few doublings, but other writers preempted the delete, and each attempt began
+them again. Each age now counts once for a write's store rounds, and once for its accept rounds.
+
+**The simulated operator was too slow** (seed 7200478 at b6819204, `NoRecovery`). The last error blamed silent peers, but that refusal was right: the
+request was not forced. The operator declared the lost ranges one at a time, each after a put and a proposal that waited for silent holders,
+and had done 11 when the 200 failure timeouts ended. The limit is unchanged. After half of it, the operator leaves the rest to the declaration of all lost ranges.

@@ -42,3 +42,39 @@ A factor of several needs fewer messages.
 - A restarted holder surveys again at the epoch that names its new incarnation, although it cannot have forgotten a vote
   there. Dropping that survey changes a safety rule, so the model check should come first.
 - A limit on a seed's ranges or messages would remove the slow tail. It would also check fewer merges.
+
+## Compiler flags for a campaign
+
+At b6819204, seeds 0 to 23 delivered 555,000 messages each and took 17.6 core-seconds each with the `sim` profile, at a load average
+of 600. The aim was 5. It was missed.
+
+The profile is flat: mimalloc has 11%, `memmove` 7%, `memcmp` 4%, and no function of the peer over 1.1%. The slow seeds are no
+fault either. Seed 2 restarts peers that hold dozens of ranges with pages of one entry, which gives 2,725 descriptors and 3 million messages.
+
+These builds ran seeds 39 to 42 once, side by side, at load averages of 110 to 250. All gave the same trace hash.
+
+| Build | Allocator | Core-seconds |
+| --- | --- | --- |
+| `sim` | mimalloc 3 | 149 |
+| With the three flags below | mimalloc 2.0 | 114 |
+| The same | jemalloc 5.3, with huge pages | 130 |
+| The same | tcmalloc, from gperftools | 140 |
+| The same | glibc, with huge pages and a larger thread cache | 143 |
+| The same | glibc | 181 |
+
+A wrong guess: that an allocator which reuses the last freed block first would miss the cache less often. Huge pages were already in use. The flags
+gain 23% together. They were not measured one by one, because each build took 7 to 14 minutes.
+
+```sh
+flags="-Ctarget-cpu=native -Cpasses=lower-atomic"
+build="cargo build --target x86_64-unknown-linux-gnu --profile sim -p dorado-sim"
+simulator=target/x86_64-unknown-linux-gnu/sim/dorado-sim
+RUSTFLAGS="$flags -Cprofile-generate=$PWD/target/profiles" $build
+seq 3 38 | xargs -P 12 -n 1 timeout 45 $simulator run --threads 1 --seed
+llvm-profdata merge -o target/seeds.profdata target/profiles    # of rustc's LLVM version
+RUSTFLAGS="$flags -Cprofile-use=$PWD/target/seeds.profdata" $build
+seq 9000000 9009999 | xargs -P 24 -n 1 $simulator run --threads 1 --seed
+```
+
+`lower-atomic` replaces atomic instructions with plain ones, so **that binary is valid only for `run --threads 1`**. Random seeds
+start no thread: only scenarios set bad sectors, which a worker thread reads. The flags are therefore in no profile.
