@@ -59,7 +59,9 @@ young network one slot exceeds the mean. The test of space applies only if most 
 The next run of 70 peers also had new congestion control and a choice of relays by uplink, so its gain is not this change's alone. It was valid, with no failed write, a preload of 30 s, and
 scans of 0.78 s at the median and 5.7 s at p99. Slow peers measured 4.8 to 5.2 Mbit/s, and used half of it. The slowest 1% of the scans spent 4.6 of their 6.6 s opening connections.
 
-## Open: too many spares, on too few peers
+## Too many spares, on too few peers
+
+The causes were [found later](background-work.md).
 
 In that run a slot had 1.6 spares, so copies were 626 MB for 401 MB of writes. Half of the peers had at most 14 spares, and over a third had 74 to 124. About 1,000 of its 1,245 epochs neither
 moved a slot nor split a range.
