@@ -47,3 +47,7 @@ The recipes of the guide loaded 3,000 readings over TLS with a reader's credenti
 Only pandas trusted the private certificate authority in `SSL_CERT_FILE`. R needed `CURL_CA_BUNDLE`, and DuckDB `SET ca_cert_file`, so the
 guide names those. DuckDB refused the `httpfs` extension of conda-forge, which is unsigned. It accepted the signature of that in the PyPI package
 `duckdb-extension-httpfs`.
+
+## Repeated at bd50a4c8
+
+The directories and the 18 exports of the three releases, and the upgrade of 40 peers with 4 late ones, gave the same results. Two scans returned errors while those 40 peers started, beside a full build.

@@ -71,4 +71,34 @@ The goal, a p99 of 250 ms at 40, is missed at every step, and the run is invalid
 
 ## After the changes
 
-The first question again, and for `large`, which has not run at this size since a979d28. It sends 2.4 times the bytes of `small`, which kept 2 cores 60% busy, so the machines get 4.
+The first question again, and for `large`, which has not run at this size on these links. It sends 2.4 times the bytes of `small`, which kept 2 cores 60% busy, so the machines get 4.
+
+Both runs are at bd50a4c8 on 400 cores, in the second 40 s at the design load. `large` writes through random peers, because its busiest station needs 54 Mbit/s.
+The earlier run had half the cores and other machines, so the two tables are no comparison of commits. [Results](../docs/results.md) has that.
+
+| Phase | Limit | Half, 90%, last | Where the time went | Why the last were last |
+| --- | --- | --- | --- | --- |
+| `small`: preload, by machine | 60 s, its ramp | 127, 148, 159 s | Back-pressure. Uplinks 5%, 16%, 58% used. | Waiting for the peers with the most data: 14 MB, where the median had 1. |
+| `small`: scan | 0.35 s | 0.43, 0.66 s, p99 1.21 s. 1 of 4,978 failed. | Median: lookup 58 ms, connections 85, waiting for responses 148, transfer 125, decoding 13. Slowest 1%: 64, 196, 570, 483, 103. | Slower machines: the 90th percentile was 0.90 s through the worst tenth (62% of the CPU withheld), and 0.56 s through the better half (3%). More work: 0.93 s for the most popular station. |
+| `small`: write | 0.16 s | 0.19, 0.25 s, p99 0.37 s | Round trips | |
+| `small`: machines | | | Computing 10%, 13%, 16%. Kernel and tunnels 17%, 21%, 25%. Withheld 12%, 54%, 67%. Disk busy 22%, 70%, 88%. Uplinks 6%, 15%, 52%. The median machine was idle for 57%. | |
+| `large`: preload of 2 GB | 60 s, its ramp | 66, 67, 73 s | The ramp | |
+| `large`: scan | 0.41 s | 0.62, 1.22 s, p99 3.35 s. 16 of 4,978 failed. | Median: lookup 53 ms, connections 45, waiting for responses and blocks 435, transfer 64, decoding 20. Slowest 1%: 200, 218, 2,208, 1,014, 202. | Slower machines: the 90th percentile was 2.40 s through the worst tenth (45% withheld), and 0.82 s through the better half. More work: 2.28 s for the most popular station. |
+| `large`: write | 0.38 s: a handshake, two round trips, and 140 KB at 20 Mbit/s | 0.44, 0.67 s, p99 2.88 s. 0.3% failed. | Round trips and 10,000 dials a second | |
+| `large`: machines | | | Computing 24%, 30%, 40%. Kernel and tunnels 33%, 38%, 42%. Withheld 6%, 35%, 56%. Disk busy 50%, 76%, 90%. Uplinks 20%, 32%, 62%. | |
+
+The medians are 1.2 and 1.5 times the limit, and the p99 3.5 and 8 times. The first 40 s had a p99 of 1.90 s for `small` and 3.16 s for `large`. The goal is 0.6 s.
+
+| Profile | Load | Scan p50, p99 | Scans complete | Writes acknowledged | CPU of the median machine |
+| --- | --- | --- | --- | --- | --- |
+| `small` | 2 | 0.51, 2.84 s | 99.99% | 100% | 58% |
+| `small` | 4 | 7.2 s, infinite | 68% | 79% | 90% |
+| `large` | 1.5 | 1.04 s, infinite | 92% | 95% | 85% |
+
+Those last steps make both runs invalid. The window of a `small` scan moves with the schedule, so refused writes also make complete scans shorter than the profile's count.
+
+## What stands in the way
+
+- **A scan opens 8 or 9 connections.** A peer keeps 512, and among 40,000 peers it would open all 11 or 14. That is a round trip of every scan, and the cost that a refusal cannot save. Forwarded reads over open connections are not built.
+- **The most popular station.** At 1.5 times the load of `large`, 42% of its scans failed and 3% of the others. The busiest uplinks sent 12 Mbit/s, three times the median. Caches served only 11 of 260 MB/s.
+- **The reader's own machine.** No choice of holders hides it. A home peer has a machine of its own, so this part of the tail belongs to the test's shared hosts, and these runs cannot say what the p99 would be without it.
