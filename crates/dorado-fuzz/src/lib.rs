@@ -6,15 +6,22 @@
 
 mod api_request;
 mod api_response;
+mod codes;
+mod exports;
 mod frames;
 mod identity;
+mod imports;
+mod local_files;
 mod loopback;
 mod pages;
 mod peer;
+mod peer_records;
 mod recording;
 mod rows;
 mod simulation;
 mod store;
+mod texts;
+mod transport_messages;
 
 /// One decoder under test.
 pub struct Target {
@@ -38,7 +45,16 @@ pub const TARGETS: &[Target] = &[
     store::DAMAGE_TARGET,
     store::FORMAT_TARGET,
     api_request::TARGET,
+    api_request::SESSION_TARGET,
     api_response::TARGET,
+    transport_messages::TARGET,
+    peer_records::TARGET,
+    codes::TARGET,
+    texts::TARGET,
+    local_files::TARGET,
+    imports::TEXT_TARGET,
+    imports::BINARY_TARGET,
+    exports::TARGET,
 ];
 
 /// Returns the target called `name`.

@@ -28,14 +28,14 @@ pub const RESPONSE_TARGET: Target = Target {
     build_seeds: build_response_seeds,
 };
 
-const DELIMITER: &[u8; 4] = b"<EM>";
+pub const DELIMITER: &[u8; 4] = b"<EM>";
 /// A seed has a response for each request kind, and one refusal.
 const MAX_MESSAGE_COUNT: usize =
     (PeerRequest::VARIANT_COUNT + RangeRequest::VARIANT_COUNT + 1) as usize;
 /// Exceeds the failure timeout, so that the peer acts on what it was told.
 const MAINTENANCE_TIME: Duration = Duration::from_secs(4);
 
-fn split_messages(mut input: &[u8]) -> Vec<Bytes> {
+pub fn split_messages(mut input: &[u8]) -> Vec<Bytes> {
     let take_message = || {
         let length = input.windows(DELIMITER.len()).position(|window| window == DELIMITER)?;
         Some(Bytes::copy_from_slice(&input.split_off(..length + DELIMITER.len())?[..length]))

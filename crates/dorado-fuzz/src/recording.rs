@@ -30,6 +30,7 @@ use dorado_node::messages::{
     ReserveQuota, ShownPosition,
 };
 use dorado_node::{Node, ScanRequest, Write};
+use dorado_storage::MemoryFileSystem;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
@@ -61,6 +62,8 @@ pub struct Recording {
     pub write_calls: Vec<Call>,
     /// All calls: joins, writes, reads, repairs, splits, rebalancing, deletes and merges.
     pub calls: Vec<Call>,
+    /// The disk of peer 0, after the splits and the repairs.
+    pub first_disk: MemoryFileSystem,
 }
 
 pub static RECORDING: LazyLock<Recording> = LazyLock::new(record_cluster);
@@ -198,12 +201,7 @@ fn record_cluster() -> Recording {
     let mut peers: Vec<_> = (0..14).map(start_peer).collect();
     simulation.advance_time(Duration::from_secs(10));
     let node = peers[1].node.clone();
-    let descriptor = simulation.run_future(node.propose_first_descriptor(REQUEST_TIMEOUT));
-    let descriptor = descriptor.expect("14 peers have joined");
-    let signature = build_root_key().sign_message(&descriptor);
-    let installation =
-        node.install_signed_descriptor(descriptor.clone(), signature.clone(), REQUEST_TIMEOUT);
-    simulation.run_future(installation).expect("every holder is reachable");
+    let (descriptor, signature) = simulation.initialize_network(&node);
 
     // Peers send these only for unreferenced fragments, which the recording has by chance, after a loss,
     // and in a bulk load.
@@ -261,10 +259,17 @@ fn record_cluster() -> Recording {
     simulation.run_future(read_rows(&peers[peers.len() - 1].node));
     peers.drain(2..5);
     simulation.advance_time(Duration::from_secs(20));
+    let first_disk = peers[0].file_system.snapshot();
     // Once the tombstones are purged, the empty ranges merge.
     let deletes = (0..200).map(|index| Write { key: build_row(index).0, value: None });
     simulation.run_future(node.write_batch(deletes.collect(), REQUEST_TIMEOUT));
     simulation.advance_time(Duration::from_secs(120));
     transports.lock().clear();
-    Recording { descriptor, signature, write_calls, calls: std::mem::take(&mut calls.lock()) }
+    Recording {
+        descriptor,
+        signature,
+        write_calls,
+        first_disk,
+        calls: std::mem::take(&mut calls.lock()),
+    }
 }

@@ -3,7 +3,11 @@
 //! Time is virtual and steps are counted, so a hang is a deterministic failure. A panic in any
 //! task reaches the caller.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use dorado_core::{Contact, PeerId};
@@ -14,7 +18,7 @@ use dorado_net::{
 use dorado_node::{Environment, Node, NodeConfig};
 use dorado_runtime::Runtime;
 use dorado_sim::{Executor, Process, ProcessOptions, Random};
-use dorado_storage::{MemoryFileSystem, StoreOptions};
+use dorado_storage::{File, MemoryFileSystem, StoreOptions};
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 
@@ -92,6 +96,7 @@ impl Transport for FakeTransport {
 pub struct SimulatedPeer {
     pub node: Node,
     pub transport: Arc<FakeTransport>,
+    pub file_system: Arc<MemoryFileSystem>,
     process: Arc<Process>,
 }
 
@@ -123,6 +128,18 @@ impl Simulation {
 
     /// Starts a peer on an empty disk. Its incarnation depends only on `index`.
     pub fn start_peer(&self, index: usize, responder: Responder) -> SimulatedPeer {
+        self.restart_peer(index, responder, Arc::new(MemoryFileSystem::new()), None)
+            .expect("an empty disk opens")
+    }
+
+    /// Starts a peer on `file_system`. Returns `None` if it refuses to.
+    pub fn restart_peer(
+        &self,
+        index: usize,
+        responder: Responder,
+        file_system: Arc<MemoryFileSystem>,
+        position_record: Option<Arc<dyn File>>,
+    ) -> Option<SimulatedPeer> {
         let process = start_process(&self.executor, index as u64);
         let handler = Mutex::default();
         let transport = Arc::new(FakeTransport { runtime: process.clone(), responder, handler });
@@ -132,16 +149,44 @@ impl Simulation {
             store: StoreOptions::for_simulation(),
             ..NodeConfig::new(build_contact(index), build_root_key().get_public_key())
         };
-        let file_system = Arc::new(MemoryFileSystem::new());
         let environment = Environment {
             runtime: process.clone(),
             transport: transport.clone(),
-            file_system,
-            position_record: None,
+            file_system: file_system.clone(),
+            position_record,
         };
-        let node = Node::start(config, environment).expect("an empty disk opens");
+        let node = Node::start(config, environment).inspect_err(|_| process.kill()).ok()?;
         let node = node.authorize(&build_operator_token()).expect("the root key has signed it");
-        SimulatedPeer { node, transport, process }
+        Some(SimulatedPeer { node, transport, file_system, process })
+    }
+
+    /// Starts 14 peers that reach each other, and installs their first range.
+    pub fn start_network(&self) -> Vec<SimulatedPeer> {
+        let transports = Arc::new(Mutex::new(Vec::<Weak<FakeTransport>>::new()));
+        let responder: Responder = Arc::new({
+            let transports = transports.clone();
+            move |peer_index, request| {
+                let transport = transports.lock().get(peer_index).and_then(Weak::upgrade);
+                async move { transport?.deliver_request(request).await }.boxed()
+            }
+        });
+        let peers: Vec<_> =
+            (0..14).map(|index| self.start_peer(index, responder.clone())).collect();
+        transports.lock().extend(peers.iter().map(|peer| Arc::downgrade(&peer.transport)));
+        self.advance_time(Duration::from_secs(10));
+        self.initialize_network(&peers[0].node);
+        peers
+    }
+
+    /// Installs the first descriptor through `node`, and returns it with its signature.
+    pub fn initialize_network(&self, node: &Node) -> (Vec<u8>, Vec<u8>) {
+        let descriptor = self.run_future(node.propose_first_descriptor(REQUEST_TIMEOUT));
+        let descriptor = descriptor.expect("14 peers have joined");
+        let signature = build_root_key().sign_message(&descriptor);
+        let installation =
+            node.install_signed_descriptor(descriptor.clone(), signature.clone(), REQUEST_TIMEOUT);
+        self.run_future(installation).expect("every holder is reachable");
+        (descriptor, signature)
     }
 
     pub fn run_future<F: Future>(&self, future: F) -> F::Output {
