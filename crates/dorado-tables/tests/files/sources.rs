@@ -182,6 +182,19 @@ fn weewx_row_has_the_units_of_its_own_system() {
 }
 
 #[test]
+fn weewx_archive_with_unordered_rows_is_refused() {
+    let mut database = create_database(
+        "PRAGMA page_size = 512;
+         CREATE TABLE archive (dateTime INTEGER PRIMARY KEY, usUnits INTEGER, rain REAL);
+         INSERT INTO archive VALUES (1767225600, 1, 0), (1767225660, 1, 0), (1767225720, 1, 0);",
+    );
+    // The offsets of the rows follow the header of the second page. The first row becomes the last.
+    database[512 + 8..][..6].rotate_left(2);
+    let error = import_bytes(database, &create_station_options("UTC")).unwrap_err();
+    assert!(error.contains("SQLite file is damaged: row 3"), "{error}");
+}
+
+#[test]
 fn other_sqlite_database_is_refused() {
     let database = create_database("CREATE TABLE readings (time TEXT, t REAL)");
     let error = import_bytes(database, &create_options()).unwrap_err();

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use dorado_readings::{Label, Value};
 use jiff::Timestamp;
 use rusqlite::{Connection, OpenFlags, types::Value as SqlValue};
@@ -68,15 +68,23 @@ pub fn read_rows(path: &Path, sink: &mut dyn RowSink) -> anyhow::Result<()> {
         }
     }
     sink.set_headers(&headers)?;
-    let (mut last_row_id, mut number) = (SqlValue::Integer(i64::MIN), 0);
+    let (mut last_row_id, mut number) = (i64::MIN, 0);
     loop {
         let rows: Vec<Vec<SqlValue>> = statement
-            .query_map([&last_row_id], |row| (0..column_count).map(|at| row.get(at)).collect())?
+            .query_map([last_row_id], |row| (0..column_count).map(|at| row.get(at)).collect())?
             .collect::<Result<_, _>>()?;
-        let Some(last_row) = rows.last() else { return Ok(()) };
-        last_row_id = last_row[0].clone();
+        if rows.is_empty() {
+            return Ok(());
+        }
         for row in &rows {
             number += 1;
+            // SQLite does not check the order of a damaged table, whose batches would repeat or omit rows.
+            last_row_id = match row[0] {
+                SqlValue::Integer(row_id) if row_id > last_row_id => row_id,
+                _ => bail!(
+                    "SQLite file is damaged: row {number} does not follow rowid {last_row_id}"
+                ),
+            };
             let Some(system) = UNIT_SYSTEMS.iter().position(|id| row[2] == SqlValue::Integer(*id))
             else {
                 let cell = convert_value(&row[2]);
