@@ -2,7 +2,7 @@
 
 Spares fixed this, and [admission](admission.md) later fixed the two cases that are open below.
 
-**Found by** the storm lab and the repair model, whose figures are in [the results](../docs/results.md#storm-lab). An
+**Found by** the storm lab and the repair model, whose figures are in [the results](earlier-results.md#storm-lab). An
 independent tester (a model) showed the worst case on real peers: a storm that hits the first 14 holders just after a bulk
 load, at five times the design rate.
 

@@ -90,7 +90,7 @@ I had expected only the relay to be needed. The two failures at the start are th
 had both. With one write a second the model does not recover from its start. Its first-in, first-out queue is harsher than
 the transport, which lets a short answer pass a full page, so the true limit may be higher.
 
-These figures predate slow start in the model and referrals from 55% (87d86b3). The current ones are in `docs/results.md`.
+These figures predate slow start in the model and referrals from 55% (87d86b3). Later ones are in [earlier-results.md](earlier-results.md).
 
 Not listing the unsettled segment under referral would save 1 MB/s for small readings. It was rejected on paper: each
 mismatch repeats the request without a referral, which costs a holder 200 KB for large ones.

@@ -47,7 +47,7 @@ hedge before it used a referral that it needed (fixed in e9e0272).
 
 ## What remains
 
-docs/results.md has the figures for 300 peers. At 40,000 no choice of holders helps: the handshakes alone are
+[earlier-results.md](earlier-results.md) has the figures for 300 peers. At 40,000 no choice of holders helps: the handshakes alone are
 480 ms. [transport-tcp-or-quic.md](transport-tcp-or-quic.md) has the design that would meet the goal. Fetching from a
 cache as soon as it is named, instead of after the last answer, would save a referred scan up to 250 ms. It is not built.
 

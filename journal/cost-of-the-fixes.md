@@ -2,7 +2,7 @@
 
 `a92d2a4` against `3119c58`, in the main job on 200 peers under churn. Between the two, each commit gained a
 [second sync](bug-corrupt-last-frame.md) and each slot a [spare](spares.md), among many smaller changes. The runs do not separate
-their costs. [Results](../docs/results.md#cost-of-spares-and-the-second-sync) has the medians.
+their costs. [Results](earlier-results.md#cost-of-spares-and-the-second-sync) has the medians.
 
 All 12 runs were valid, with no violation, no lost reading, no refused write and no incomplete scan. Writes are slower,
 and the peers use more CPU, disk space and traffic. The scan latencies of the two commits overlap.

@@ -1,6 +1,6 @@
 # The main job among real homes
 
-[Results](../docs/results.md#scans-among-real-homes) has the command. Each row has seeds 1 to 3 on a quiet machine with 32 cores. The first and the last row alternated.
+[Results](earlier-results.md#scans-among-real-homes) has the command. Each row has seeds 1 to 3 on a quiet machine with 32 cores. The first and the last row alternated.
 The middle one ran alone, with `--recovery-timeout 5s`. Times are of first attempts, and a failed one counts as infinite. No run with a report had a violation.
 
 | Commit | Has | Valid runs | Scan p50, s | Scan p99, s | Failed scans | Failed writes | Preload, s |

@@ -9,7 +9,7 @@ ways, the order and the Clay repair, and a comparison of the two cannot attribut
 
 ## On real processes
 
-[The storm lab](../docs/results.md#storm-lab) has the current runs. These are the steps that led to them, with
+[The storm lab](earlier-results.md#storm-lab) has the later runs. These are the steps that led to them, with
 1,000 peers and one run for each figure. Losses cluster, so a factor of 2 between two rows is noise. Repair bytes
 per lost byte are the steadier signal: a lone loss costs 3.3, and a double one 5.5 to 6.
 

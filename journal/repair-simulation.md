@@ -1,7 +1,7 @@
 # Simulating repair at 40,000 peers
 
 All figures are simulated. `±` is a 95% interval over seeds, because the losses of one run cluster.
-The current results are in `docs/results.md`. [repair-order.md](repair-order.md) compares the simulator
+Later results are in [earlier-results.md](earlier-results.md). [repair-order.md](repair-order.md) compares the simulator
 with real processes.
 
 ## Problem

@@ -68,7 +68,7 @@ fifth raised the rank correlation from 0.961 to 0.971. It stayed a quarter, beca
 
 The last step raised the load at which a window attracts peers from 1.25 to 1.33, and let ranges share
 one more holder. At 40,000 peers that took the moved bytes from 0.38 to 0.35, and max/mean from 1.23 to
-1.28 (bce4e09). The current figures, real and simulated, are in `docs/results.md`.
+1.28 (bce4e09). Later figures, real and simulated, are in [earlier-results.md](earlier-results.md).
 
 The mean load is gossiped as one averaged number. Loads in the peer records were rejected on paper: each
 10% of growth would flood every table with every record.

@@ -33,7 +33,7 @@ With no descriptor and no connection, over TCP with an initial window of 10 pack
 | An answer of 150 KB (250 B readings) or 200 KB (100 KB readings) | 4, as the window doubles from 14.6 KB |
 
 That is 9 round trips, or 720 ms, with one hop, and 12, or 960 ms, with two. The transport alone measures 525 and 573 ms
-for the last two steps (docs/results.md), so two cold hops leave no room under 1 s.
+for the last two steps ([earlier-results.md](earlier-results.md)), so two cold hops leave no room under 1 s.
 
 It was one round trip more for small readings. One holder listed all entries, so its answer had 335 KB: a fifth round of
 slow start, and 134 ms on its uplink. Now each holder lists the segments whose digest falls in its tenth (22d1aee), and a

@@ -3,7 +3,7 @@
 ## Problem
 
 The goal is twice etcd's rate of scans on the same cores. Small readings just reach it, and large ones do not;
-docs/results.md has the figures. The first profile of a small scan was flat: holders 36%, decoding 23%,
+[earlier-results.md](earlier-results.md) has the figures. The first profile of a small scan was flat: holders 36%, decoding 23%,
 peer sockets 9%, HTTP 8%.
 
 ## Faster loops per row

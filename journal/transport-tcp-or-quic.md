@@ -8,7 +8,7 @@ cold scan at a round trip of 80 ms, where round trips matter more than CPU.
 ## The main job
 
 A cluster with 27 cone NATs runs four in five connections over iroh's QUIC, with no relay in the path. Its twin
-without NAT runs all over TCP. The figures are in [docs/results.md](../docs/results.md#behind-nats), three runs each.
+without NAT runs all over TCP. The figures are in [the earlier results](earlier-results.md#behind-nats), three runs each.
 
 | QUIC against TCP, `small` profile | Unshaped links | `home` links |
 | --- | --- | --- |
@@ -41,7 +41,7 @@ between the two commits.
 
 ## A cold scan
 
-`dorado-bench cold-reads` isolates them; its table is in [docs/results.md](../docs/results.md#cold-reads-over-tcp-and-quic).
+`dorado-bench cold-reads` isolates them; its table is in [the earlier results](earlier-results.md#cold-reads-over-tcp-and-quic).
 A cold read of 2 MB takes 573 ms over TCP: 246 ms that a warm one takes too, 160 ms of handshakes and 167 ms of slow start.
 A lookup adds 240 ms for each hop without a connection.
 
