@@ -1,6 +1,6 @@
 # A zeroed sector dropped the last frame without a report
 
-Found by an independent tester (a model), who traced the one peer that had reported nothing in an earlier run.
+Found by an independent tester (a model), by reading the code after one peer had reported nothing in an earlier run. [That peer probably had another cause](promise-audit.md#wrong-guesses).
 
 A [small commit takes one sync](one-sync-per-commit.md) if any damage to its frame is evident. That rule forgot a header that crosses a sector
 boundary. If the bytes before the boundary are zeros, and the next sector is zeroed, the frame looks like the end of the log. The first byte
