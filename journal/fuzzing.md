@@ -62,3 +62,53 @@ types. It now adds a large value, a late joiner, three simultaneous deaths, and 
 | `peer_responses` | 60 | 5,571 | No failure |
 | `store_damage` | 60 | 25,460 | No failure |
 | `store_format` | 60, then 3 runs of 90 | 185,182 | No failure |
+
+## The parsers that are new since c30ed86
+
+| Parser | Target |
+| --- | --- |
+| Messages of registers, blocks, spares, archives and retention | `peer_requests`, `peer_responses`, `pages`, `rows` |
+| Compressed payloads, and the messages of relays | `transport_messages`, `frames` |
+| Metadata version 4, and the position record | `peer_records`, `store_format` |
+| `If-Match`, and the parameters and bodies of new routes | `api_request` |
+| Registry entries, and stored readings in a question | `api_session`, `exports` |
+| Credentials with limits, enrolment codes and login options | `codes` |
+| Rates, periods, sizes, URLs, regions, times, uploads and the list of volunteers | `texts` |
+| The spool, monthly totals, the operator's retention records and `mirror.json` | `local_files` |
+| Import and the restore of exports | `import_text`, `import_binary`, `exports` |
+
+Nine of those targets are new. The command was only a binary, so it became a library with a hidden module `parsers`. `texts` passes values to single flags, because
+a whole command line would look names up. The Parquet seeds have no checksum, which would refuse every mutation.
+
+The machine's load was 100 to 1,000, so a run of 10 minutes got between 1% and 55% of a core. The table has the sums of each target's runs. No
+parser changed between the last run of its target and bd50a4c8.
+
+| Target | Minutes | CPU seconds | Executions | Edges |
+| --- | --- | --- | --- | --- |
+| `transport_messages` | 20 | 372 | 3,213,479 | 1,326 |
+| `pages` | 20 | 324 | 2,207,577 | 1,533 |
+| `local_files` | 20 | 380 | 1,875,006 | 5,158 |
+| `codes` | 20 | 371 | 606,694 | 2,634 |
+| `texts` | 20 | 366 | 127,744 | 9,774 |
+| `rows` | 10 | 16 | 122,622 | 733 |
+| `import_text` | 22 | 324 | 79,416 | 11,113 |
+| `api_request` | 20 | 368 | 79,239 | 25,777 |
+| `frames` | 10 | 10 | 56,593 | 258 |
+| `store_format` | 20 | 329 | 38,902 | 6,186 |
+| `peer_requests` | 10 | 318 | 30,709 | 22,559 |
+| `exports` | 20 | 131 | 19,873 | 10,383 |
+| `peer_records` | 20 | 377 | 15,840 | 47,439 |
+| `import_binary` | 4 | 22 | 13,026 | 8,436 |
+| `peer_responses` | 10 | 309 | 7,954 | 24,714 |
+| `api_response` | 10 | 9 | 4,010 | 4,375 |
+| `api_session` | 4 | 21 | 448 | 45,448 |
+
+`import_binary` and `api_session` missed the 10 minutes, because their last build took 29. An earlier run of `import_binary` is not counted, as its
+seeds still had checksums. These two, `rows`, `frames` and `api_response` had too little CPU time to say much about what they did not find.
+No target reaches the new routes' responses in the clients, or the Python package.
+
+| Find | Found by | Fix |
+| --- | --- | --- |
+| `import` panicked on a quoted cell that ends with a multi-byte character. | Seeded mutation of `import_text`, and libFuzzer's earlier run of `import_binary` | The cell ends after its closing quote. |
+| `import` looped for ever on a WeeWX database whose rows are out of order. | Seeded mutation of `import_binary` | Row ids must ascend. |
+| A `mirror.json` without chunks gave a complete mirror that fetched nothing. | Writing the property of `local_files` | It is refused. |

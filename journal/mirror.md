@@ -87,3 +87,8 @@ A clear now first records a closed loss of its one key, as `close-loss` does for
 - The mirror knows a loss by its time. If the range has a record with a future date, the new one is dated a second after it.
 
 A search by region had a related gap: it read each entry with a get, which names no closed loss. An absent entry is now scanned.
+
+## One station stopped the whole mirror
+
+A month of one station with over 4,096 different fields ended every run with an error, so no later key was copied. Any station's credential can write that.
+Such a file now has each value in the column `$text`. Skipping the file was rejected, because those readings would have no backup.
