@@ -475,11 +475,15 @@ fn full_network_accepts_a_declaration_and_keeps_its_values_exportable() {
 fn assert_full_network_merges(peer_count: usize, limit_bytes: u64, fill: Fill) {
     run_outside_history(build_limited_options(limit_bytes), async |cluster| {
         let keys = declare_full_network_lost(cluster, peer_count, fill).await;
-        merge_and_close(cluster, 0, 1).await;
-        let readable_keys = BTreeSet::from_iter(scan_all(cluster, 0).await);
-        assert!(!keys.is_empty() && keys.iter().all(|key| readable_keys.contains(key)));
-        assert_eq!(export_archives(cluster, 0).await, []);
+        assert_keys_are_merged(cluster, &keys).await;
     });
+}
+
+async fn assert_keys_are_merged(cluster: &Cluster, keys: &[Key]) {
+    merge_and_close(cluster, 0, 1).await;
+    let readable_keys = BTreeSet::from_iter(scan_all(cluster, 0).await);
+    assert!(!keys.is_empty() && keys.iter().all(|key| readable_keys.contains(key)));
+    assert_eq!(export_archives(cluster, 0).await, []);
 }
 
 /// The archives take 80% of the capacity, so the merge must delete them as it goes.
@@ -488,10 +492,49 @@ fn full_network_merges_its_archives() {
     assert_full_network_merges(14, 200_000, SMALL_FILL);
 }
 
+/// With this seed, one peer has no space left for the records of the declaration.
+const STUCK_ADOPTION_SEED: u64 = 11;
+
 /// The 14 new holders have no space for the values of 28 peers, so slots must move during the merge.
 #[test]
 fn full_network_with_spares_merges_its_archives() {
+    // The next two tests run that seed.
+    if get_seed() != STUCK_ADOPTION_SEED {
+        assert_full_network_merges(28, 500_000, LARGE_FILL);
+    }
+}
+
+#[test]
+#[should_panic(expected = "is running): free space on full ones")]
+fn peer_without_space_for_a_declaration_lets_its_archive_be_merged() {
+    pin_seed(STUCK_ADOPTION_SEED);
     assert_full_network_merges(28, 500_000, LARGE_FILL);
+}
+
+#[test]
+fn peer_without_space_for_a_declaration_loses_nothing_once_its_limit_is_raised() {
+    pin_seed(STUCK_ADOPTION_SEED);
+    let limit_bytes = Arc::new(Mutex::new(500_000));
+    let shared_limit_bytes = limit_bytes.clone();
+    let mut options = build_limited_options(*limit_bytes.lock());
+    let configure_node = options.configure_node;
+    options.configure_node = Arc::new(move |config| {
+        configure_node(config);
+        config.store.storage_limit_bytes = Some(*shared_limit_bytes.lock());
+    });
+    run_outside_history(options, async |cluster| {
+        let keys = declare_full_network_lost(cluster, 28, LARGE_FILL).await;
+        let error = cluster.merge_archives(0, KeyInterval::default()).await.unwrap_err();
+        let names_peer = |&peer: &usize| {
+            format!("{error:?}").contains(&cluster.get_contact(peer).id.to_string())
+        };
+        let full_peers = Vec::from_iter((0..28).filter(names_peer));
+        assert_eq!(full_peers.len(), 1, "{error:?}");
+        *limit_bytes.lock() = 600_000;
+        restart_peers(cluster, &full_peers);
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        assert_keys_are_merged(cluster, &keys).await;
+    });
 }
 
 fn format_reading_key(second: usize, millisecond: usize) -> String {
