@@ -154,3 +154,18 @@ them again. Each age now counts once for a write's store rounds, and once for it
 **The simulated operator was too slow** (seed 7200478 at b6819204, `NoRecovery`). The last error blamed silent peers, but that refusal was right: the
 request was not forced. The operator declared the lost ranges one at a time, each after a put and a proposal that waited for silent holders,
 and had done 11 when the 200 failure timeouts ended. The limit is unchanged. After half of it, the operator leaves the rest to the declaration of all lost ranges.
+
+## The campaign on bd50a4c8
+
+The goal was 10,000 fresh seeds on the final code. It was missed by far. A seed took 12 to 16 core-seconds even with
+[faster compiler flags](simulator-speed.md#compiler-flags-for-a-campaign), so the goal needs about 40 core-hours, and the campaign had a few cores of a busy machine.
+
+| Code | Seeds from | Ended | Failed |
+| --- | --- | --- | --- |
+| b6819204 | 8,000,000 | 181 | 0 |
+| b6819204, with the faster operator | 8,001,000 and 8,010,000 | 342 | 1, the delete above |
+| bd50a4c8 | 9,000,000 | 316 | 0 |
+
+None had a wrong answer. The first run was stopped with 12 seeds in progress. With no failure in 316 seeds, the rate could still be 1%.
+
+The 8 tests of the model check with larger bounds pass at bd50a4c8, in 5 minutes on 3 threads.
