@@ -178,7 +178,7 @@ The three scenarios keep their limits and workloads. Each skips [one seed](scena
 | `full_network_with_spares_merges_its_archives`, seed 11 | Yes. A second test raises the limit, and then makes the same final assertions. | Hardly. The expected message fits any running peer that does not answer, but the second test requires one named peer, and success after its restart. It does not show that a restart alone fails. | The row says "within a few kilobytes" of the limit. The peer was 55 KB (11%) below it, and 4 KB short of its headroom. "Every value" means every key: values are not compared. |
 | `partitions_merge_when_a_key_divides_their_remaining_load`, seed 8 | Not for this seed: the panic skips `check_recovery`. | Yes. Any cause of a missing merge matches, and so does a run that also lost a value. | The trace confirms the alternation and the abandoned merges. "Every 5 to 10 s" fits most hot periods, but cold ones lasted up to about 50 s. No merge happened in 450 s, so "over 7 minutes" is no upper bound. |
 | `scan_does_not_wait_for_each_damaged_range_in_turn`, seed 9 | Yes. The failing assertion is the last. | Little. Only 15 to 16 s matches, though with any number of damaged ranges from 16 to 32. | The figures match the log: 15.18 s for 30 ranges. The cause is unknown, as the journal says. |
-| `silent_holders_that_keep_their_slots_count_in_their_zone` | Yes, for its fault. It blocks prepares for 3 failure timeouts, and keeps both assertions. It no longer covers failures that are confirmed between epochs. | It is no expected failure. | The draft in `background-work.md` described an earlier attempt, with three sets of failed holders. It must describe the blocked prepares. |
+| `silent_holders_that_keep_their_slots_count_in_their_zone` | Yes, for its fault. It blocks prepares for 3 failure timeouts, and keeps both assertions. It no longer covers failures that are confirmed between epochs. | It is no expected failure. | Its row in `background-work.md` matches the change. |
 
 **Dissent.** A failing fault test calls for a fix of the product, and none was attempted for the three seeds. Pinning records the bugs, and fixes none. All three appeared after the changes to placement
 and cold scans, and a regression was not ruled out. On a skipped seed, the original test passes without an assertion, so each of these scenarios passes 19 of 20 seeds, not 20.
