@@ -33,3 +33,8 @@ with 11 mutations, the last was caught at seed 63.
   with it.
 - Three kinds of scenario assumed that a peer without a slot stays without one. It was given a slot
   in the meantime, so they now keep it out of placement.
+
+## An unfinished run
+
+Near bd50a4c8, the run was stopped for lack of CPU after 14 of the 76 mutations, and all 14 were caught: five by seeds at 23a1acc5 (the last at seed 39), and nine by their tests at ccea93c2.
+Each mutation rebuilds the simulator, which took 2 to 6 minutes on a machine at load 300. The other 62 have only passed `--check`.

@@ -183,3 +183,5 @@ The three scenarios keep their limits and workloads. Each skips [one seed](scena
 **Dissent.** A failing fault test calls for a fix of the product, and none was attempted for the three seeds. Pinning records the bugs, and fixes none. All three appeared after the changes to placement
 and cold scans, and a regression was not ruled out. On a skipped seed, the original test passes without an assertion, so each of these scenarios passes 19 of 20 seeds, not 20.
 The assertion of `hotspots.rs` should follow `check_recovery`. Until then, "none shows a loss" lacks the final check for seed 8.
+
+After that review, the hotspot scenario asserts the merge only after its check of the recovery, as the reviewer asked, and the two texts are corrected. The dissent stands: the product is not fixed.

@@ -125,15 +125,17 @@ fn partitions_merge_although_they_cool_at_different_times() {
 
 /// The later load is 0.4 of the one at which a range may split, and 3 times the one at which it cools.
 fn assert_partitions_merge_under_divided_load() {
+    let mut has_merged = false;
     run_script(build_hotspot_options(), async |cluster| {
         partition_station(cluster).await.kill();
         let format_key = |number| format!("b{}/{number:06}", number % 9);
         let writers = start_writes_at_rate(cluster, WRITE_RATE / 10, format_key);
         let is_merged = || cluster.list_ranges().iter().all(|range| !range.is_partition());
-        let has_merged = cluster.wait_until(150 * FAILURE_TIMEOUT, is_merged).await;
-        assert!(has_merged, "the partitions have not merged: {:?}", list_hot_ranges(cluster));
+        has_merged = cluster.wait_until(150 * FAILURE_TIMEOUT, is_merged).await;
         writers.kill();
     });
+    // The checks of the history and of the recovery come first, so an expected failure hides neither.
+    assert!(has_merged, "the partitions have not merged");
 }
 
 #[test]
