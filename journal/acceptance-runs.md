@@ -28,7 +28,7 @@ The targets are 22% of the storage limits, a spare for 99% of the bytes, and no 
   The benchmark gives a read 20 s, records no error and deletes the data, so timeouts cannot be told from a loss. In the repetition, each of 356 ranges had at
   least 12 complete holders after the storm, and none was degraded after 35 of the 40 departures.
 - **That repetition collapsed in its reads.** Its 60 peers then had 2 cores together, and `network health` counted 7 to 18 as live. Two minutes after the reads
-  were suspended, they had not recovered. Two more runs at bd50a4c8 shared those cores earlier, stalled at 19% and 4% of the limits, and were stopped.
+  were suspended, they had not recovered. Two more runs at bd50a4c8 also had too little CPU, stalled at 19% and 4% of the limits, and were stopped.
   So the final code has no valid run of `fill`.
 
 ## Retention
