@@ -43,7 +43,7 @@ Together, in the large network: spare traffic fell from 173 to 56 MB, the whole 
 | All fixes | 650 | 406 | 1.61 | 1.93 |
 
 With the first fix, peers had 28.2 spares for 28.4 slots, instead of 41. The last run was valid, but it had still not settled 45 s after its preload, and missed the write p99 of 1.2 s. Its
-650 epochs were not counted by cause.
+650 epochs were not counted by cause. At bd50a4c8, seeds 1 to 3 were all valid, with a write p99 of 1.41, 1.57 and 1.70 s.
 
 ## The cost of a correct mean
 
@@ -67,6 +67,15 @@ Several moves in one epoch were not tried. That changes the protocol, and would 
 
 **Wrong guesses.** Evictions of inherited spares were expected to cause most epochs, and caused almost none. So was an oscillation between the rules for moves, and none was found.
 The simulator showed only 8 epochs a second, because it has no relays: the other cause was found in the logs of real peers.
+
+## Tests
+
+The new scenarios and unit tests were not run against the code without the fixes. The temporary program showed the old behaviour instead.
+
+| Changed test | Why |
+| --- | --- |
+| `holder_that_is_killed_during_a_survey_and_a_put_is_replaced_at_once` | This expected failure shows in about 1 seed of 100. Its pinned seed changed from 6 to 68. |
+| `silent_holders_that_keep_their_slots_count_in_their_zone` | In 1 seed of 500 the silent zone was replaced first, so its situation did not arise. It now blocks Paxos for the first 3 T, so that all five failures are confirmed. Its assertions are unchanged. Varying the zone or the other failed holders did not help that seed. |
 
 ## What still stands in the way
 

@@ -78,7 +78,12 @@ fn silent_holders_that_keep_their_slots_count_in_their_zone() {
         // The leader survives: a new one would confirm the failures in several groups.
         let silent_zone = holders[6] % ZONE_COUNT;
         let failed = [holders[1], holders[2], holders[3], silent_zone, silent_zone + ZONE_COUNT];
+        // No epoch starts before all 5 failures are confirmed, or their order would select the slots.
+        let paxos_fault =
+            block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
         failed.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        cluster.sleep(3 * FAILURE_TIMEOUT).await;
+        cluster.get_network().remove_fault(paxos_fault);
         for peer in failed {
             wait_until_replaced(cluster, peer).await;
         }
