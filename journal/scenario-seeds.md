@@ -71,7 +71,7 @@ Each seed is now an expected failure with a row among the known issues, and each
 | Scenario | Seed | Cause |
 | --- | --- | --- |
 | `full_network_with_spares_merges_its_archives` | 11 | [A full peer cannot adopt the declaration](bug-full-peer-cannot-adopt-declaration.md) |
-| `partitions_merge_when_a_key_divides_their_remaining_load` | 8 | Two quarters kept changing between hot and cold, after 5 to 50 s. One gave up its merge just before the other turned cold. |
+| `partitions_merge_when_a_key_divides_their_remaining_load` | 8 | Two quarters kept changing between hot and cold, after 5 to 50 s. One gave up its merge just before the other turned cold. By the code, a cold partition reheats without the test whether a key divides its load. |
 | `scan_does_not_wait_for_each_damaged_range_in_turn` | 9 | 15.2 s against a limit of 15.0. Seeds 0 to 5 took 10.0 to 13.6 s. Not traced further. |
 
 Whether the changes made these more likely, or only chose other schedules, was not measured.
