@@ -166,6 +166,6 @@ The goal was 10,000 fresh seeds on the final code. It was missed by far. A seed 
 | b6819204, with the faster operator | 8,001,000 and 8,010,000 | 342 | 1, the delete above |
 | bd50a4c8 | 9,000,000 | 316 | 0 |
 
-None had a wrong answer. The first run was stopped with 12 seeds in progress. With no failure in 316 seeds, the rate could still be 1%.
+None had a wrong answer. The first run was stopped with 12 seeds in progress, and the last with 24, among which slow seeds are likelier. With no failure in 316 seeds, the rate could still be 1%.
 
 The 8 tests of the model check with larger bounds pass at bd50a4c8, in 5 minutes on 3 threads.
