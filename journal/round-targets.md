@@ -8,10 +8,10 @@ b6819204, which the linked entry describes. [Results](../docs/results.md) has th
 
 | Target | Measured | Commit | Verdict |
 | --- | --- | --- | --- |
-| `field`, `large`: scan p99 1.5 s, cold scans too | 2.46, 1.81, 1.97 s in runs of 45 s. Cold: 2.46, 1.92, 1.54 s. | bd50a4c8, quiet | Missed |
+| `field`, `large`: scan p99 1.5 s, cold scans too | 2.46, 1.81, 1.97 s in runs of 45 s. Cold: 2.46, 1.92, 1.54 s. The run of 3 minutes gave no report. | bd50a4c8, quiet | Missed |
 | The same: write p99 1.2 s, 99.9% at the first attempt | 1.41, 1.57, 1.70 s, and 100% | bd50a4c8, quiet | Missed, met |
-| `field`, `small`: scan p99 1 s, write p99 0.5 s | 1.58 and 0.53 s, in an invalid run of 45 s | 537f2d62, quiet | Missed |
-| `field`, `weather`: scan p99 0.6 s, write p99 0.5 s | 1.87 and 0.70 s in 45 s | b6819204, quiet | Missed |
+| `field`, `small`: scan p99 1 s, write p99 0.5 s | 1.57 and 0.52 s over 3 minutes. Cold scans: 1.94 s. | bd50a4c8, quiet | Missed |
+| `field`, `weather`: scan p99 0.6 s, write p99 0.5 s | 1.53 and 0.52 s over 3 minutes. Cold scans: 1.79 s. | bd50a4c8, quiet | Missed |
 | The same with the most peers that one machine carries | Not measured. 70 peers use 13 cores, and a second cluster beside them slows `large`. | | |
 | Twice the load: `large` under 3 s | 6.3 s, and 4.5% of the writes failed. Invalid. | b6819204, quiet | Missed |
 | The highest load that meets the goals | Not measured. It is below the design load. | | |
@@ -36,7 +36,7 @@ b6819204, which the linked entry describes. [Results](../docs/results.md) has th
 
 | Target | Measured | Commit | Verdict |
 | --- | --- | --- | --- |
-| 1,000 processes: valid, scan p99 250 ms | Valid, 1.26 s, through stations' own peers. The baseline 5f85a8f had 10.5 s, while its host withheld CPU time. | b6819204, quiet | Missed |
+| 1,000 processes: valid, scan p99 250 ms | Valid, 374 ms, through stations' own peers. b6819204 had 1.26 s, and the baseline 5f85a8f 10.5 s while its host withheld CPU time. Random peers are not measured. | bd50a4c8, quiet | Missed |
 | A twenty-fifth of the whole load: p99 250 ms | `small`: 51 ms, on 40 peers and 12 cores | b6819204, quiet | Met. `large` is not measured. |
 | The whole load: p99 250 ms | `small`: 46% of the scans were complete. The p99 was 668 ms at an eighth of it. | 23a1acc5, [100 machines](where-the-time-goes.md#the-whole-load) | Missed. `large` is not measured. |
 | Overload: 80% goodput, refusals within 0.5 s | Goodput holds for puts, and not for scans or batches. The p99 of refusals is 0.2 to 4.8 s. Among 1,000 peers, goodput [collapses](where-the-time-goes.md#twice-the-load-collapsed). | [Earlier](work-queues.md#results), busy | Missed |
@@ -45,16 +45,19 @@ b6819204, which the linked entry describes. [Results](../docs/results.md) has th
 | 96 MB with 700 MB stored | Not measured | | |
 | A put of 250 B writes at most 170 KB | 146, 147, 146 KB | [59097a2c](one-sync-per-commit.md#measurement) | Met |
 | Bulk loads: 3 times as fast at 112 peers as at 28, a third of the uplinks, one import at 70% | Not measured. A preload among 1,000 peers used 5% of the median uplink. | bd50a4c8 | Probably missed |
-| The mix: 4 times etcd at 100 KB, twice at 250 B | 1.7 and 0.6 times | b6819204, quiet | Missed |
-| Scans: equal to etcd at 100 KB, 3 times at 250 B | 0.38 and 0.53 times | b6819204, quiet | Missed |
+| The mix: 4 times etcd at 100 KB, twice at 250 B | 3,362 requests a second against 2,017: 1.7 times. At 250 B, 4,319 against 4,943 on another such machine: about 0.9. | b6819204 and 23a1acc5, quiet | Missed |
+| Scans: equal to etcd at 100 KB, 3 times at 250 B | 1,395 a second against 3,651: 0.38 times. At 250 B, 1,106 against 716 on another such machine: about 1.5. | b6819204 and 23a1acc5, quiet | Missed |
 | A scan of 100 readings costs at most 1.5 gets | Not measured | | |
 
 | Miss | Limit | Cause |
 | --- | --- | --- |
-| 1,000 processes | The machine's 32 cores | The peers alone used 24, and no request shares a wakeup or a sync with another. [The profile is flat](unbatched-cost.md). |
+| 1,000 processes | The machine's 32 cores | The peers alone used 22, and no request shares a wakeup or a sync with another. [The profile is flat](unbatched-cost.md). |
 | The whole load | The disks gave 230,000 syncs a second, and it needs 420,000. | Also slow hosts, one peer for the busiest station, and a [livelock of readers](bug-readers-livelock.md) that is since fixed |
 | Overload | | A holder refuses only after its handshake, so a refused scan still costs 11 of them. |
 | etcd | [By estimate](earlier-results.md#hardware-limits), 2,400 small and 3,800 large scans a second on 14 cores | etcd reads one full copy without TLS. Dorado reads 10 holders through TLS, and a put has 28 syncs. |
+
+The comparisons with etcd are single rounds of `dorado-bench throughput --peers 14 --store-cores 14 --profile PROFILE --operations scan,mix --concurrency 64,256 --warmup 1s --duration 2s --rounds 1 --etcd PATH`.
+Without etcd, c30ed86 gave 3,983 and 5,194 for the mixes, and 1,270 and 1,140 for scans. So both mixes may be about 16% slower than that release, although machines differ by more.
 
 ## Writes
 
@@ -62,18 +65,18 @@ b6819204, which the linked entry describes. [Results](../docs/results.md) has th
 | --- | --- | --- | --- |
 | 8 clients increment a counter for 2 minutes under faults | 955 increments, each applied once, and 101 to 135 for each client. A repeat on the final peer had no violation. | [Earlier](design-conditional-write-api.md#a-counter), bd50a4c8 | Met |
 | An upload takes 2 round trips | 2, [by design](design-register-per-key.md#two-round-trips-for-an-upload). Not timed against a put. | | |
-| An import of 150,000 rows rejects none | None in two runs, with one more rule than the final code has. A purge can still cause a rejection. | [Earlier](design-conditional-write-api.md), busy | Not measured on the final code |
+| An import of 150,000 rows rejects none, and `delete-range` deletes them | None was rejected, during 144 reconfigurations. The deletion removed all, but exited with 1 for 1,024 unknown outcomes. | bd50a4c8, [busy](acceptance-runs.md#import-and-deletion-on-home-links) | Partly met |
 | Three releases open whole, and 40 peers upgrade with a tenth late | [All values and versions were equal](upgrade-check.md). | bd50a4c8 | Met |
 | The full CI in 15 minutes | 14.6 minutes with a partly warm build | [98404c0](ci-duration.md), quiet | Missed for a cold build |
 
 ## Space and recovery
 
-[The acceptance runs](acceptance-runs.md) have these figures and their commits. They are from the busy machine.
+[The acceptance runs](acceptance-runs.md) have these figures and their commits. They are from the busy machine, and mostly of b6819204. The final peer has no valid run of `fill`.
 
 | Target | Measured | Verdict |
 | --- | --- | --- |
 | A full network: values take 22% of the limits, 99% have a spare, and departures lose nothing | 25.1%, 100% and no loss in three runs, of which one had only the storm | Met, except on a disk whose syncs take seconds: the load then stalls at 7 to 19%. |
-| A storm during a bulk load loses nothing | Nothing in two runs. A third, starved of CPU, ended with 325 values unreadable. | Not shown |
+| A storm during a bulk load loses nothing | Nothing in two runs. A third, starved of CPU, ended with 325 values unreadable, which is unexplained. | Not shown |
 | Retention: flat for 20 minutes, no reading omitted, under 5% of the traffic | 1.00 times the disk use, none of 462,228 omitted, and 0.2% without any moves that it causes | Met, in a run that two refusals made invalid |
 | Health shows each event among 1,000 peers within a minute | A killed tenth: 9.1 and 7.2 s. The other two events are not measured. | Partly measured |
 | A forced declaration in a partition loses no reading | 80 of 80 were in the last scan. | Met |
@@ -86,7 +89,7 @@ b6819204, which the linked entry describes. [Results](../docs/results.md) has th
 
 | Target | Measured | Verdict |
 | --- | --- | --- |
-| After 15% of 200 peers fail at once, each range with 6 holders takes writes within 30 s | A range still needs 9 of its holders. | Missed |
+| After 15% of 200 peers fail at once, each range with 6 holders takes writes within 30 s | No valid run. A range still needs 9 of its holders. | Missed |
 | The model: under 0.02% of the ranges stopped, and under 0.01 lost a year | [1.2%, and 0.0002 a year](earlier-results.md#with-spares), simulated before c30ed86 and not repeated | Missed, met |
 | A third of the peers return, and no command is needed | Not measured. Its [known issues](../docs/known-issues.md) are open. | |
 | A storm with 700 MB on each of 200 peers | Not measured | |
@@ -108,7 +111,9 @@ These are earlier figures from the busy machine, mostly of debug builds with 14 
 | 500 volunteers are enrolled by one command | [0.8 s](peer-list.md). Their 500 joins are not measured. | Partly measured |
 | A peer stays within its monthly limit | [25 of 60 MB](monthly-limit.md) after three kills, with no loss | Met |
 
-The targets of 5,000 and 10,000 fresh seeds are in [the seed campaigns](seed-campaigns.md).
+## Seeds
+
+The targets of 5,000 and 10,000 fresh seeds are missed. [316 ended on the final peer](seed-campaigns.md#the-campaign-on-bd50a4c8), and none failed.
 
 ## What went wrong in measuring
 
@@ -116,4 +121,6 @@ The targets of 5,000 and 10,000 fresh seeds are in [the seed campaigns](seed-cam
   for similar commits alone.
 - **`dorado-bench overload` gave no report in four runs** on the quiet machine. Two failed alike, and the one with a log had exhausted the generator's 20,000 open files at 45,000 puts a second. A timeout of the run's script ended the others
   during their faults.
+- **The run of `large` for 3 minutes was ended during its audit**, by a timeout that was too short for its 372 ranges. The report comes only after the audit, so its latencies are lost.
+- **Two of three runs against the baseline are invalid**, with a growing backlog, while the baseline's are valid. A kill falls in the last third of those 20 s. Whether repair is slower or the run is too short was not traced.
 - **Small scans had lost two thirds of their rate unnoticed**, because [blocks](scan-blocks.md) were measured only with large values. [That is fixed](scan-small-values.md).

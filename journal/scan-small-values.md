@@ -17,7 +17,7 @@ matrix multiplication and hash.
 | A reader whose recent pages had small values asks 11 holders for entries and fragments together, if 11 are neither relayed, suspected, nor too slow to send their part in 200 ms | Simulated on home links with 2 holders at 50 KB/s: 0.21 s instead of 0.46 s |
 | Where blocks remain, a holder copies whole stored blocks, and the reader decodes each run of rows with one multiplication and hashes 16 values at a time | Not measured alone. It applies to a peer's first scan, and to ranges with 4 slow holders. |
 
-Together they took a scan from 90 to 30 ms of CPU on a machine at load 150, in one run each. [Results](../docs/results.md) has the quiet figures.
+Together they took a scan from 90 to 30 ms of CPU on a machine at load 150, in one run each. On a quiet machine, 23a1acc5 served 1,106 scans a second, at 11.4 ms of CPU each.
 
 ## Options not built
 

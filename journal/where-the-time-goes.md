@@ -74,7 +74,7 @@ The goal, a p99 of 250 ms at 40, is missed at every step, and the run is invalid
 The first question again, and for `large`, which has not run at this size on these links. It sends 2.4 times the bytes of `small`, which kept 2 cores 60% busy, so the machines get 4.
 
 Both runs are at bd50a4c8 on 400 cores, in the second 40 s at the design load. `large` writes through random peers, because its busiest station needs 54 Mbit/s.
-The earlier run had half the cores and other machines, so the two tables are no comparison of commits. [Results](../docs/results.md) has that.
+The earlier run had half the cores and other machines, so the two tables are no comparison of commits. [Results](../docs/results.md) has such comparisons on one machine.
 
 | Phase | Limit | Half, 90%, last | Where the time went | Why the last were last |
 | --- | --- | --- | --- | --- |
