@@ -26,6 +26,6 @@ pub use station_logins::{
 pub use trace::{CriticalPath, Span, Trace, WaitPhase};
 pub use transport::{
     CHUNK_BYTES, CallError, Destination, FRAME_HEADER_BYTES, MAX_MESSAGE_BYTES, MIN_WIRE_VERSION,
-    PathKind, Progress, REVOKED_REASON, Reachability, RequestHandler, TrafficClass,
-    TrafficCounters, Transport, WIRE_VERSION,
+    PathKind, Progress, REVOKED_REASON, Reachability, RequestHandler, ResponseEncoder,
+    TrafficClass, TrafficCounters, Transport, WIRE_VERSION,
 };

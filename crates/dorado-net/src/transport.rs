@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use dorado_core::{Contact, PeerId, repair_policy::Risk};
-use futures::future::BoxFuture;
+use futures::{FutureExt, future::BoxFuture};
 
 use crate::trace::{Span, SpanState, Trace, WaitPhase};
 
@@ -269,10 +269,24 @@ pub enum PathKind {
     Relayed,
 }
 
+/// Converts a response to the payload that a transport sends, which may be another buffer.
+pub type ResponseEncoder = fn(Bytes) -> Bytes;
+
 /// Answers the requests of other peers.
 pub trait RequestHandler: Send + Sync + 'static {
     /// Returns the response to `request` from the authenticated peer `sender`.
     fn handle_request(&self, sender: PeerId, request: Bytes) -> BoxFuture<'static, Bytes>;
+
+    /// Returns the same response after `encode`. The transport holds exactly this buffer until it is
+    /// sent, so a handler that counts unsent responses attaches its charge after `encode`.
+    fn create_payload(
+        &self,
+        sender: PeerId,
+        request: Bytes,
+        encode: ResponseEncoder,
+    ) -> BoxFuture<'static, Bytes> {
+        self.handle_request(sender, request).map(encode).boxed()
+    }
 }
 
 /// Authenticated calls between the peers of one network. Calls may complete in any order.

@@ -186,6 +186,15 @@ fn open_regions(
 
 impl RequestHandler for Supervisor {
     fn handle_request(&self, sender: PeerId, request: Bytes) -> BoxFuture<'static, Bytes> {
-        self.get_peer().answer_request(sender, request)
+        self.create_payload(sender, request, std::convert::identity)
+    }
+
+    fn create_payload(
+        &self,
+        sender: PeerId,
+        request: Bytes,
+        encode: dorado_net::ResponseEncoder,
+    ) -> BoxFuture<'static, Bytes> {
+        self.get_peer().answer_request(sender, request, encode)
     }
 }

@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use dorado_core::PeerId;
-use dorado_net::TrafficClass;
+use dorado_net::{ResponseEncoder, TrafficClass};
 
 use crate::{
     compression::{decode_message, encode_message},
@@ -176,9 +176,12 @@ impl Receiver {
             return Ok(());
         };
         let (sender, is_link_slow) = (self.peer, self.shared.is_link_slow(self.source));
+        let encode: ResponseEncoder = match is_link_slow {
+            true => |response| encode_message(response, true),
+            false => |response| encode_message(response, false),
+        };
         tokio::spawn(async move {
-            let response = handler.handle_request(sender, request).await;
-            call.send_answer(Ok(encode_message(response, is_link_slow)));
+            call.send_answer(Ok(handler.create_payload(sender, request, encode).await));
         });
         Ok(())
     }

@@ -98,7 +98,8 @@ impl Holder {
         meter.admit_request(priority, now)
     }
 
-    /// Returns `response`. That of a read counts in the backlog until the transport has sent it.
+    /// Returns `response`. That of a read counts in the backlog until the transport has sent it, so it
+    /// must already be compressed: a copy would not have the charge.
     pub fn charge_response(&self, request: &AdmittedRequest, response: Bytes) -> Bytes {
         if request.reader.is_none() {
             return response;

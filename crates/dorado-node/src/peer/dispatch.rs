@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use dorado_core::{PeerId, RangeId, wire};
+use dorado_net::ResponseEncoder;
 use dorado_storage::Sequence;
 
 use super::Peer;
@@ -35,7 +36,12 @@ fn serve_now<M: Message>(
     })
 }
 
-pub async fn dispatch_request(peer: &Peer, sender: PeerId, request: Bytes) -> Bytes {
+pub async fn dispatch_request(
+    peer: &Peer,
+    sender: PeerId,
+    request: Bytes,
+    encode: ResponseEncoder,
+) -> Bytes {
     let decoded = Request::decode(&request);
     let name = decoded.as_ref().ok().filter(|_| sender != peer.rpc.peer_id).map(Request::get_name);
     let mut admitted = Default::default();
@@ -65,14 +71,17 @@ pub async fn dispatch_request(peer: &Peer, sender: PeerId, request: Bytes) -> By
         Err(refusal) => Err(refusal),
     };
     drop(request);
-    let outcome = outcome
-        .map(|reply| Reply { value: peer.holder.charge_response(&admitted, reply.value), ..reply });
-    let response = match peer.holder.wait_for_commit(outcome).await {
-        Ok(response) => response,
-        Err(refusal) => wire::encode(&Err::<(), _>(refusal)),
-    };
-    name.into_iter().for_each(|name| peer.rpc.sent_bytes.record_message(name, response.len()));
-    response
+    let outcome = outcome.map(|Reply { value, sequence }| {
+        let value = (value.len(), peer.holder.charge_response(&admitted, encode(value)));
+        Reply { value, sequence }
+    });
+    let (byte_count, payload) =
+        peer.holder.wait_for_commit(outcome).await.unwrap_or_else(|refusal| {
+            let response = wire::encode(&Err::<(), _>(refusal));
+            (response.len(), encode(response))
+        });
+    name.into_iter().for_each(|name| peer.rpc.sent_bytes.record_message(name, byte_count));
+    payload
 }
 
 async fn dispatch_peer_request(peer: &Peer, request: PeerRequest) -> Outcome<Bytes> {

@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use dorado_core::{Descriptor, PeerId, range_map::Piece, timing::Timing};
+use dorado_net::ResponseEncoder;
 use dorado_storage::StoreError;
 use futures::{
     FutureExt,
@@ -132,8 +133,9 @@ impl LocalPeer for Peer {
         self: Arc<Self>,
         sender: PeerId,
         request: Bytes,
+        encode: ResponseEncoder,
     ) -> BoxFuture<'static, Bytes> {
-        Box::pin(async move { dispatch_request(&self, sender, request).await })
+        Box::pin(async move { dispatch_request(&self, sender, request, encode).await })
     }
 
     fn handle_new_suspect(&self, peer: PeerId) {

@@ -148,7 +148,7 @@ impl Rpc {
     fn call_locally(&self, request: Bytes) -> BoxFuture<'static, Result<Bytes, CallError>> {
         let (sender, receiver) = oneshot::channel();
         if let Some(local_peer) = self.local_peer.upgrade() {
-            let answer = local_peer.answer_request(self.peer_id, request);
+            let answer = local_peer.answer_request(self.peer_id, request, std::convert::identity);
             self.runtime.spawn(answer.map(|response| drop(sender.send(response))));
         }
         receiver.map(|result| result.map_err(|_| CallError::Refused("stopping".into()))).boxed()

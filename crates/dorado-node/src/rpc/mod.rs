@@ -22,7 +22,8 @@ use std::{
 use bytes::Bytes;
 use dorado_core::{Contact, PeerId, peer_health::PeerHealth, timing::Timing};
 use dorado_net::{
-    CallError, KeyId, PathKind, REVOKED_REASON, RevocationSet, TrafficCounters, Transport,
+    CallError, KeyId, PathKind, REVOKED_REASON, ResponseEncoder, RevocationSet, TrafficCounters,
+    Transport,
 };
 use dorado_runtime::{Instant, Runtime};
 use futures::future::BoxFuture;
@@ -32,9 +33,13 @@ use crate::Environment;
 
 /// What [`Rpc`] needs from the components above it.
 pub trait LocalPeer: Send + Sync {
-    /// Serves an encoded request, and returns the encoded response.
-    fn answer_request(self: Arc<Self>, sender: PeerId, request: Bytes)
-    -> BoxFuture<'static, Bytes>;
+    /// Serves an encoded request, and returns the encoded response after `encode`.
+    fn answer_request(
+        self: Arc<Self>,
+        sender: PeerId,
+        request: Bytes,
+        encode: ResponseEncoder,
+    ) -> BoxFuture<'static, Bytes>;
 
     /// Is told that `peer` has begun to fail, or has been reported dead.
     fn handle_new_suspect(&self, peer: PeerId);

@@ -230,8 +230,10 @@ impl Network {
             .and_modify(|call| (call.is_being_handled, call.is_delivered) = (true, true));
         let mut pending_call = PendingCall { network: self.clone(), call_id };
         process.clone().as_runtime().spawn(async move {
+            // Like compression, the copy drops every guard of the original.
+            let copy_response = |response: Bytes| Bytes::copy_from_slice(&response);
             let response = Envelope {
-                payload: handler.handle_request(caller_id, payload).await,
+                payload: handler.create_payload(caller_id, payload, copy_response).await,
                 call_id,
                 source: target,
                 target: source,

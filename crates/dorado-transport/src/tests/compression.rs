@@ -47,3 +47,50 @@ fn oversized_truncated_and_concatenated_payloads_are_errors() {
         assert!(error.to_string().contains(expected), "expected {expected:?} in: {error}");
     }
 }
+
+/// Answers with text that shrinks by half. Each unsent payload holds a reference to the `Arc`.
+struct ChargingHandler(Arc<()>);
+
+struct ChargedPayload {
+    payload: Bytes,
+    _charge: Arc<()>,
+}
+
+impl AsRef<[u8]> for ChargedPayload {
+    fn as_ref(&self) -> &[u8] {
+        &self.payload
+    }
+}
+
+impl RequestHandler for ChargingHandler {
+    fn handle_request(&self, sender: PeerId, request: Bytes) -> BoxFuture<'static, Bytes> {
+        self.create_payload(sender, request, std::convert::identity)
+    }
+
+    fn create_payload(
+        &self,
+        _: PeerId,
+        _: Bytes,
+        encode: ResponseEncoder,
+    ) -> BoxFuture<'static, Bytes> {
+        let text = create_payload(0, 4 << 20).iter().map(|byte| b'a' + byte % 16).collect();
+        let payload = ChargedPayload { payload: encode(text), _charge: self.0.clone() };
+        Box::pin(std::future::ready(Bytes::from_owner(payload)))
+    }
+}
+
+#[tokio::test]
+async fn charge_of_a_compressed_response_lasts_until_it_leaves_the_send_queue() {
+    let options =
+        TransportOptions { upload_bytes_per_second: Some(1000), ..create_options(LONG_TIMEOUT) };
+    let (client, server) = (TestPeer::start().await, TestPeer::start_with(options).await);
+    server.get_shared().is_loopback_paced.store(true, Ordering::Relaxed);
+    let handler = Arc::new(ChargingHandler(Arc::default()));
+    server.start_serving(handler.clone());
+    let call = client.send_request(server.destination, "page");
+    wait_until("the response is queued", || server.get_counters().queued_bytes > 1 << 20).await;
+    assert!(server.get_counters().queued_bytes < 3 << 20, "the response is not compressed");
+    assert_eq!(Arc::strong_count(&handler.0), 2, "the queued response has no charge");
+    drop((call, client));
+    wait_until("the charge is released", || Arc::strong_count(&handler.0) == 1).await;
+}
