@@ -7,7 +7,10 @@ use dorado_client::{
     ClosureReceipt, ErrorBody, LossClosure, ProposedDescriptor, ProposedLossDeclaration,
     ProposedLossDeclarations, SignedDescriptor, WriteReceipt,
 };
-use dorado_core::{Key, KeyInterval, MAX_KEY_BYTES, Version, WriteId, loss::ClosedLoss, packing};
+use dorado_core::{
+    Key, KeyInterval, MAX_KEY_BYTES, Version, WriteId,
+    descriptor_versions::decode_signed_descriptor, loss::ClosedLoss,
+};
 use dorado_node::{LossDeclaration, LossDeclarationPage, Node};
 
 use super::{
@@ -133,7 +136,7 @@ pub async fn handle_cancellations(node: Node, mut request: ApiRequest) -> ApiRes
     let start = parse_bounds(&request).start;
     let minimum_generation = parse_minimum_generation(&request)?;
     let ProposedDescriptor { descriptor } = request.read_json("a descriptor").await?;
-    let pending = packing::decode(&descriptor).map_err(|error| {
+    let pending = decode_signed_descriptor(&descriptor).map_err(|error| {
         ErrorCode::InvalidBody.with_message(format!("`descriptor` is invalid: {error}"))
     })?;
     let page = node.propose_cancellations(&pending, start, minimum_generation, request.timeout);

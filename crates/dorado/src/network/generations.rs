@@ -11,7 +11,9 @@ use std::{
 
 use anyhow::{Context, ensure};
 use dorado_client::{Client, SignedDescriptor, Timestamp};
-use dorado_core::{Descriptor, descriptor::PLAUSIBLE_TIMES, packing};
+use dorado_core::{
+    Descriptor, descriptor::PLAUSIBLE_TIMES, descriptor_versions::decode_signed_descriptor, packing,
+};
 
 use super::{NetworkDirectory, ROOT_KEY_NAME};
 use crate::files;
@@ -126,7 +128,7 @@ impl NetworkDirectory {
     }
 
     async fn cancel_generation(&self, client: &Client, encoded: &[u8]) -> anyhow::Result<()> {
-        let pending: Descriptor = packing::decode(encoded)?;
+        let pending = decode_signed_descriptor(encoded)?;
         let cancelled = pending.get_generation();
         let mut next_key = Some(pending.interval.start.to_string());
         while let Some(start) = next_key {

@@ -176,6 +176,22 @@ async fn declaration_that_was_not_installed_is_cancelled_by_the_next_run() {
 }
 
 #[tokio::test]
+async fn pending_declaration_of_an_earlier_release_is_cancelled() {
+    let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let mut records = generate_records("a", 5, 100);
+    let (client, mut signed) = sign_declaration(&cluster, &records).await;
+    // The encoding of c30ed86 lacks the last two lists, which are empty.
+    assert_eq!(signed.descriptor.split_off(signed.descriptor.len() - 2), [0, 0]);
+    let path = cluster.get_path("cluster/network/loss-declaration-1-0-pending.json");
+    fs::write(&path, serde_json::to_vec(&signed).unwrap()).unwrap();
+
+    cluster.restart_peers(0..6).await;
+    assert_serves(&client, &mut records).await;
+    wait_for_success(&cluster, "network declare-lost --cluster cluster").await;
+    assert!(!path.exists());
+}
+
+#[tokio::test]
 async fn acceptance_after_an_interrupted_declaration_names_the_command_that_finishes_it() {
     let cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
     let (_, signed) = sign_declaration(&cluster, &generate_records("a", 5, 100)).await;
