@@ -115,6 +115,7 @@ impl Api {
     fn create_router(self: &Arc<Self>) -> Router {
         let request_metrics = self.metrics.clone();
         let [metrics_uploads, diagnosis_uploads] = [(); 2].map(|()| self.upload_statistics.clone());
+        let [start_path, finish_path] = [(); 2].map(|()| self.upload_statistics.spool_path.clone());
         RouterBuilder::new(self)
             .add_route("get_value", "get", key_value::handle_get)
             .add_route("put_value", "put", key_value::handle_put)
@@ -158,9 +159,13 @@ impl Api {
             .add_route("get_diagnosis", "admin", move |node, request| {
                 diagnosis::handle_diagnosis(node, request, diagnosis_uploads.get_last_refusal())
             })
-            .add_route("start_leave", "admin", leave::handle_start)
+            .add_route("start_leave", "admin", move |node, request| {
+                leave::handle_start(node, request, start_path.clone())
+            })
             .add_route("cancel_leave", "admin", leave::handle_cancel)
-            .add_route("finish_leave", "admin", leave::handle_finish)
+            .add_route("finish_leave", "admin", move |node, _| {
+                leave::handle_finish(node, finish_path.clone())
+            })
             .finish()
             .merge(dashboard::create_router())
             .method_not_allowed_fallback(self.create_handler("unknown", None, handle_wrong_method))

@@ -3,23 +3,83 @@
 //! The peer stops only on a request of its own, which succeeds only while it holds nothing. So a
 //! client can tell a complete handoff from a crash, and no route stops a peer that has data.
 
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
 use axum::{Extension, Json, http::header, response::IntoResponse};
 use dorado_client::{ErrorBody, Status};
 use dorado_node::Node;
 
 use super::status::{handle_status, read_status};
 use crate::{
-    error::ErrorCode,
+    error::{ApiError, ErrorCode},
     request::{ApiRequest, ApiResult},
     server::FinalResponse,
+    uploads::{count_spooled_uploads, count_undecided_uploads, get_undecided_path},
 };
+
+/// Returns the refusal of a leave while the spool at `path`, or a file beside it, has the only copy of uploads.
+fn find_upload_refusal(path: &Path) -> io::Result<Option<ApiError>> {
+    let undecided_count = count_undecided_uploads(path)?;
+    if undecided_count > 0 {
+        return Ok(Some(ErrorCode::Rejected.with_message(format!(
+            "{undecided_count} uploads are only in {}: store them with `dorado import`, and delete \
+             that file",
+            get_undecided_path(path).display()
+        ))));
+    }
+    for entry in path.parent().map(fs::read_dir).transpose()?.into_iter().flatten() {
+        let other = entry?.path();
+        let extension = other.extension().unwrap_or_default().to_string_lossy();
+        if other.file_stem() == path.file_stem() && extension.starts_with("unreadable-") {
+            return Ok(Some(ErrorCode::Rejected.with_message(format!(
+                "the unreadable spool {} may have the only copy of uploads: move it elsewhere",
+                other.display()
+            ))));
+        }
+    }
+    let upload_count = count_spooled_uploads(path)?;
+    Ok((upload_count > 0).then(|| {
+        ErrorCode::Unavailable.with_message(format!(
+            "{upload_count} uploads are only in {}, and the peer stores them once it has --uploads \
+             and the network accepts writes",
+            path.display()
+        ))
+    }))
+}
+
+async fn require_stored_uploads(spool_path: Option<PathBuf>) -> Result<(), ApiError> {
+    let Some(path) = spool_path else { return Ok(()) };
+    let find_refusal = move || {
+        find_upload_refusal(&path).unwrap_or_else(|error| {
+            Some(
+                ErrorCode::Rejected
+                    .with_message(format!("cannot read {}: {error}", path.display())),
+            )
+        })
+    };
+    tokio::task::spawn_blocking(find_refusal)
+        .await
+        .expect("reading does not panic")
+        .map_or(Ok(()), Err)
+}
 
 /// Start handing off every slot
 #[utoipa::path(
     put, path = "/v1/admin/leave", operation_id = "start_leave",
-    responses((status = 200, description = "The status", body = Status)),
+    responses(
+        (status = 200, description = "The status", body = Status),
+        (status = 409, description = "The peer has set uploads aside", body = ErrorBody),
+    ),
 )]
-pub async fn handle_start(node: Node, request: ApiRequest) -> ApiResult {
+pub async fn handle_start(
+    node: Node,
+    request: ApiRequest,
+    spool_path: Option<PathBuf>,
+) -> ApiResult {
+    require_stored_uploads(spool_path).await?;
     tracing::info!("handing off everything in order to leave");
     node.set_leaving(true);
     handle_status(node, request).await
@@ -46,7 +106,8 @@ pub async fn handle_cancel(node: Node, request: ApiRequest) -> ApiResult {
         (status = 409, description = "The handoff is not complete", body = ErrorBody),
     ),
 )]
-pub async fn handle_finish(node: Node, _request: ApiRequest) -> ApiResult {
+pub async fn handle_finish(node: Node, spool_path: Option<PathBuf>) -> ApiResult {
+    require_stored_uploads(spool_path).await?;
     let status = read_status(&node);
     if !status.leaving || status.region_count > 0 {
         return Err(ErrorCode::Rejected.with_message(format!(

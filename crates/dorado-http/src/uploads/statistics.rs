@@ -1,6 +1,6 @@
 //! What the upload listener has answered, for `/metrics` and `dorado doctor`.
 
-use std::time::Instant;
+use std::{path::PathBuf, time::Instant};
 
 use axum::http::StatusCode;
 use dorado_client::UploadRefusal;
@@ -16,9 +16,16 @@ pub struct UploadStatistics {
     counts: Family<[(&'static str, u16); 1], Counter>,
     forward_counts: Family<[(&'static str, &'static str); 1], Counter>,
     last_refusal: Mutex<Option<(Instant, StatusCode, String)>>,
+    /// The file of the uploads that are not stored yet, which a leave waits for.
+    pub(crate) spool_path: Option<PathBuf>,
 }
 
 impl UploadStatistics {
+    /// Returns those of a peer whose spool is at `path`, also if only an earlier process has accepted uploads.
+    pub fn for_spool(path: PathBuf) -> UploadStatistics {
+        UploadStatistics { spool_path: Some(path), ..Default::default() }
+    }
+
     pub(super) fn count_response(&self, status: StatusCode) {
         self.counts.get_or_create(&[("status", status.as_u16())]).inc();
     }

@@ -64,12 +64,12 @@ pub async fn run_leave(arguments: LeaveArguments) -> anyhow::Result<()> {
     }
     let mut signals = StopSignals::register()?;
     let directory = arguments.peer.get_data_directory()?;
-    signals.run_until_signal(wait_for_spool(directory.as_deref(), arguments.stall_timeout)).await?;
-    // A signal does not interrupt this request, or the cancellation could overtake it.
-    let status = client.start_leave().await.context("cannot start the leave")?;
+    let status =
+        wait_for_spool(arguments.stall_timeout, Some(&mut signals), || client.start_leave());
+    let status = status.await?.context("cannot start the leave")?;
     let peer_id = status.peer_id.clone();
     eprintln!("Peer {peer_id} is leaving. Press Ctrl-C to cancel.");
-    let handoff = complete_handoff(&client, status, directory.as_deref(), arguments.stall_timeout);
+    let handoff = complete_handoff(&client, status, arguments.stall_timeout);
     if let Err(error) = signals.run_until_signal(handoff).await {
         if let Err(cancel_error) = signals.run_until_signal(cancel_leave(&client)).await {
             eprintln!(
@@ -98,7 +98,6 @@ async fn cancel_leave(client: &Client) -> anyhow::Result<()> {
 async fn complete_handoff(
     client: &Client,
     mut status: Status,
-    data_directory: Option<&Path>,
     stall_timeout: Duration,
 ) -> anyhow::Result<()> {
     if lacks_spare_peer(&status) {
@@ -112,10 +111,10 @@ async fn complete_handoff(
         ensure!(status.leaving, "another command cancelled the leave, or the peer restarted");
         display.show_status(&status);
         if status.region_count == 0 {
-            wait_for_spool(data_directory, stall_timeout).await?;
-            match client.finish_leave().await {
+            match wait_for_spool(stall_timeout, None, || client.finish_leave()).await? {
                 // The peer has received a slot or a cancellation since `status`.
-                Err(ClientError::Api { status: 409, .. }) => {}
+                Err(ClientError::Api { status: 409, message, .. })
+                    if message.contains("region_count") => {}
                 result => return result.map(drop).context("cannot stop the peer"),
             }
         }

@@ -1,40 +1,42 @@
-//! Keeps a peer from leaving with uploads that the network has not acknowledged.
+//! Waits while a peer refuses to leave because its spool has the only copy of uploads.
 
-use std::{
-    path::Path,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
+use dorado_client::{ClientError, Status};
 
 use super::POLL_INTERVAL;
-use crate::node::DataDirectory;
+use crate::process::StopSignals;
 
-/// Waits until the upload spool is empty, because `data_directory` has the only copy of its readings.
-/// It is `None` for a peer that was selected by its API.
-pub async fn wait_for_spool(
-    data_directory: Option<&Path>,
+/// Repeats `send_request` while its status is 503, and returns its next result. `signals` interrupt no
+/// request, because a cancellation could overtake it.
+pub async fn wait_for_spool<F: Future<Output = Result<Status, ClientError>>>(
     stall_timeout: Duration,
-) -> anyhow::Result<()> {
-    let Some(data_directory) = data_directory else { return Ok(()) };
-    let path = DataDirectory::get_spool_path_in(data_directory);
+    mut signals: Option<&mut StopSignals>,
+    send_request: impl Fn() -> F,
+) -> anyhow::Result<Result<Status, ClientError>> {
     let (mut lowest_count, mut last_progress_time) = (usize::MAX, Instant::now());
     loop {
-        let upload_count = dorado_http::count_spooled_uploads(&path)
-            .with_context(|| format!("cannot read {}", path.display()))?;
-        if upload_count == 0 {
-            return Ok(());
-        }
-        if upload_count < lowest_count {
-            eprintln!("Waiting for {upload_count} spooled uploads to be stored.");
-            (lowest_count, last_progress_time) = (upload_count, Instant::now());
+        let message = match send_request().await {
+            Err(ClientError::Api { status: 503, message, .. }) => message,
+            result => return Ok(result),
+        };
+        let upload_count = message.split(' ').next().and_then(|word| word.parse().ok());
+        if let Some(count) = upload_count.filter(|count| *count < lowest_count) {
+            eprintln!("Waiting for {count} spooled uploads to be stored.");
+            (lowest_count, last_progress_time) = (count, Instant::now());
         }
         ensure!(
             last_progress_time.elapsed() < stall_timeout,
-            "no progress for --stall-timeout {stall_timeout:?}: {upload_count} uploads are only in \
-             {}, and the peer stores them once it has --uploads and the network accepts writes",
-            path.display()
+            "no progress for --stall-timeout {stall_timeout:?}: {message}"
         );
-        tokio::time::sleep(POLL_INTERVAL).await;
+        let sleep = async {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            Ok(())
+        };
+        match &mut signals {
+            Some(signals) => signals.run_until_signal(sleep).await?,
+            None => sleep.await?,
+        }
     }
 }

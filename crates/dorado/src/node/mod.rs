@@ -102,7 +102,7 @@ pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
         reserved_descriptor_count,
         ..ServerLimits::for_memory_limit(arguments.memory_limit)
     };
-    let upload_statistics = Arc::new(UploadStatistics::default());
+    let upload_statistics = Arc::new(UploadStatistics::for_spool(data_directory.get_spool_path()));
     let server =
         tokio::spawn(serve_api(listener, node.clone(), access, limits, upload_statistics.clone()));
     tracing::info!(%api, "serving the HTTP API");

@@ -76,6 +76,9 @@ async fn refused_uploads_are_stored_once_after_an_outage_and_a_restart() {
     let is_retry_in_time = arrival_time.duration_until(Timestamp::now()).as_secs() < 30;
     let output = cluster.run_dorado("leave --data-dir cluster/peer-0 --stall-timeout 1s").await;
     output.assert_exit(1, "uploads are only in");
+    let api = cluster.create_client(0).get_address().to_string();
+    let flags = format!("--api {api} --token-file cluster/network/api-token --stall-timeout 1s");
+    cluster.run_dorado(&format!("leave {flags}")).await.assert_exit(1, "uploads are only in");
     cluster.restart_peers(9..14).await;
     wait_for_empty_spool(&data_directory).await;
 
@@ -223,4 +226,20 @@ async fn upload_is_forwarded_without_omitted_fields_and_does_not_wait_for_the_se
     let log = std::fs::read_to_string(cluster.get_path("cluster/logs/peer-0.log")).unwrap();
     let listing = cluster.run_dorado("login list --cluster cluster").await.assert_success();
     assert!(log.contains("cannot forward an upload") && !(log + &listing).contains("oldsecret"));
+}
+
+#[tokio::test]
+async fn peer_with_uploads_beside_its_spool_refuses_to_leave() {
+    let cluster = Cluster::start(15, "--uploads 127.0.0.1:0").await;
+    let client = cluster.create_client(0);
+    for name in ["uploads.undecided.jsonl", "uploads.unreadable-1"] {
+        let path = cluster.get_peer(0).data_dir.join(name);
+        client.start_leave().await.unwrap();
+        std::fs::write(&path, "{}\n").unwrap();
+        let error = client.finish_leave().await.unwrap_err();
+        assert!(error.to_string().contains(name), "{error}");
+        cluster.run_dorado("leave --data-dir cluster/peer-0").await.assert_exit(1, name);
+        std::fs::remove_file(path).unwrap();
+    }
+    cluster.run_dorado("leave --data-dir cluster/peer-0").await.assert_exit(0, "has handed off");
 }
