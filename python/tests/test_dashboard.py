@@ -419,3 +419,13 @@ def test_map_shows_latest_values_across_the_date_line(
     private_cluster.kill_peers(private_cluster.peers[1:6])
     page.click("#map-update")
     expect(page.locator("#map-result")).to_contain_text("Incomplete")
+
+
+@pytest.mark.parametrize("value", [4e-320, 1.7e308])
+def test_value_at_the_limit_of_floats_is_plotted(page, cluster, value):
+    station, now = f"limit-{value}", int(time.time())
+    stored = json.dumps({"$v": 1, "tempf[degF]": value}).encode()
+    write_records(cluster, [(format_key(station, now - 300 * n), stored) for n in range(1, 10)])
+    open_dashboard(page, cluster)
+    scan_station(page, station)
+    assert "NaN" not in page.get_attribute("#plot .curve", "d")

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
+pub use dorado_core::duration::parse_duration;
 use tokio::time::Instant;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -42,12 +43,6 @@ pub async fn retry_until_timeout<T, E, Attempt: Future<Output = Result<T, E>>>(
             result => return result,
         }
     }
-}
-
-/// Parses a duration flag such as `500ms`, `10s`, `18m` or `3h`.
-pub fn parse_duration(text: &str) -> Result<Duration> {
-    let duration: jiff::SignedDuration = text.parse()?;
-    Duration::try_from(duration).with_context(|| format!("duration {text} is negative"))
 }
 
 /// Parses a duration flag that must be greater than 0.

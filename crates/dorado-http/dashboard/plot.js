@@ -9,6 +9,8 @@ const [LEFT, TOP, AXIS_HEIGHT] = [48, 10, 22];
 const [MINUTE_MS, HOUR_MS, DAY_MS] = [60_000, 3_600_000, 86_400_000];
 const YEAR_MS = 365 * DAY_MS;
 const MAX_LISTED_GAP_COUNT = 200;
+/** Near the smallest float, a power of ten rounds to 0. */
+const MIN_VALUE_STEP = 1e-300;
 const TICK_STEPS_MS = [
   5 * MINUTE_MS, 15 * MINUTE_MS, HOUR_MS, 3 * HOUR_MS, 6 * HOUR_MS, 12 * HOUR_MS,
   ...[1, 2, 7, 14, 30, 90, 180].map((dayCount) => dayCount * DAY_MS),
@@ -80,7 +82,8 @@ function reducePoints(run, computeX) {
 function createValueAxis(points, width, bottom) {
   const minimum = points.reduce((value, point) => Math.min(value, point.value), Infinity);
   const maximum = points.reduce((value, point) => Math.max(value, point.value), -Infinity);
-  const step = roundUpStep(Math.max(maximum / 4 - minimum / 4, Math.abs(maximum) / 1e4) || 1);
+  const span = Math.max(maximum / 4 - minimum / 4, Math.abs(maximum) / 1e4);
+  const step = roundUpStep(span > MIN_VALUE_STEP ? span : 1);
   const [low, high] = [Math.ceil(minimum / step - 1.01), Math.floor(maximum / step + 1.01)];
   const computeY = (value) => bottom - ((bottom - TOP) * (value / step - low)) / (high - low);
   const elements = [];

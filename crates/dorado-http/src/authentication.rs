@@ -14,6 +14,7 @@ use subtle::ConstantTimeEq;
 use crate::{
     error::{ApiError, ErrorCode},
     request::ApiRequest,
+    route_class::{Role, Roles},
     tls::{TlsCertificate, TlsConnection},
 };
 
@@ -86,9 +87,13 @@ impl Authenticator {
         Ok(Authenticator { access, is_token_a_credential, node })
     }
 
-    /// Returns the handle with the authority of the request's token, if that token may perform
-    /// `operation`. The handle and the holders check each written key.
-    pub fn authorize_request(&self, head: &Parts, operation: &str) -> Result<Node, ApiError> {
+    /// Returns the handle with the authority of the request's token and the token's roles, if they
+    /// include `required_role`. The handle and the holders check each written key.
+    pub fn authorize_request(
+        &self,
+        head: &Parts,
+        required_role: Role,
+    ) -> Result<(Node, Roles), ApiError> {
         self.check_origin(head)?;
         let token = parse_bearer_token(&head.headers)?;
         // The time depends only on the lengths of the two tokens.
@@ -97,16 +102,21 @@ impl Authenticator {
             true => self.node.clone(),
             false => self.node.authorize(token).map_err(refuse_token)?,
         };
-        match operation {
-            "admin" if !is_owner && node.get_scope() != Ok(&Scope::Operator) => {
+        let scope = node.get_scope();
+        let roles = Roles {
+            is_writer: matches!(scope, Ok(Scope::Operator | Scope::Station(_))),
+            is_operator: is_owner || scope == Ok(&Scope::Operator),
+        };
+        match required_role {
+            Role::Operator if !roles.is_operator => {
                 let message = "this route requires this peer's API token or an operator credential";
                 Err(ErrorCode::Forbidden.with_message(message))
             }
             // Refused before the body is buffered.
-            "put" | "delete" | "batch" if *node.get_scope()? == Scope::Reader => {
-                Err(AccessError::ReadOnly.into())
+            Role::Writer if !roles.is_writer => {
+                Err(scope.err().unwrap_or(AccessError::ReadOnly).into())
             }
-            _ => Ok(node),
+            Role::Reader | Role::Writer | Role::Operator => Ok((node, roles)),
         }
     }
 
@@ -153,7 +163,7 @@ impl Authenticator {
     }
 }
 
-/// Returns the error that ends `request` once the credential of `node` is revoked.
+/// Returns the error that ends `request` once the credential of `node` is revoked or has expired.
 pub fn wait_for_revocation(
     node: &Node,
     request: &ApiRequest,

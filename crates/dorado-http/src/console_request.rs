@@ -7,7 +7,10 @@
 use std::io;
 
 use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy_buf};
+use tokio::{
+    io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy_buf},
+    task::coop::consume_budget,
+};
 
 /// The ASCII characters that a request target cannot contain, and `#`, which would end its query.
 const INVALID_TARGET_BYTES: &AsciiSet =
@@ -24,14 +27,22 @@ pub async fn forward_requests(
     // The parser refuses a head as soon as it has reached its limit, also within a line.
     let mut line_limit = max_head_bytes;
     while (&mut input).take(line_limit).read_until(b'\n', &mut line).await? > 0 {
-        while matches!(part, Part::RequestLine) && is_unfinished(&line) {
+        let mut segment_offset = 0;
+        while matches!(part, Part::RequestLine) && is_unfinished(&line, segment_offset) {
+            segment_offset = line.len();
+            // A read from the buffer does not yield to other tasks.
+            consume_budget().await;
             let remaining_bytes = line_limit - line.len() as u64;
             if (&mut input).take(remaining_bytes).read_until(b'\n', &mut line).await? == 0 {
                 break;
             }
         }
         let repaired = matches!(part, Part::RequestLine).then(|| repair_target(&line)).flatten();
-        output.write_all(repaired.as_ref().unwrap_or(&line)).await?;
+        // The parser ignores empty lines before a request, but scans them again after each read.
+        match matches!(part, Part::RequestLine) && matches!(&line[..], b"\n" | b"\r\n") {
+            true => consume_budget().await,
+            false => output.write_all(repaired.as_ref().unwrap_or(&line)).await?,
+        }
         let data_bytes;
         (data_bytes, part) = part.find_next(String::from_utf8_lossy(&line).trim());
         copy_buf(&mut (&mut input).take(data_bytes), output).await?;
@@ -84,9 +95,10 @@ impl Part {
 }
 
 /// Returns true if `line` starts an upload, and ends neither with a version nor with an empty line.
-fn is_unfinished(line: &[u8]) -> bool {
-    let has_version =
-        line.trim_ascii_end().last_chunk::<9>().is_some_and(|end| end.starts_with(b" HTTP/"));
+/// It was unfinished at `segment_offset`, so only the later bytes are searched.
+fn is_unfinished(line: &[u8], segment_offset: usize) -> bool {
+    let segment = line[segment_offset..].trim_ascii_end();
+    let has_version = segment.last_chunk::<9>().is_some_and(|end| end.starts_with(b" HTTP/"));
     (line.starts_with(b"GET ") || line.starts_with(b"POST "))
         && !(has_version || line.ends_with(b"\n\n") || line.ends_with(b"\n\r\n"))
 }
@@ -101,4 +113,20 @@ fn repair_target(line: &[u8]) -> Option<Vec<u8>> {
     let slash = if target.starts_with(b"/") { "" } else { "/" };
     let target = format!(" {slash}{}", percent_encode(target, INVALID_TARGET_BYTES));
     Some([&line[..method_end], target.as_bytes(), &line[version_start..], b"\r\n"].concat())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// At this length, a search of the whole line after each line break would take days.
+    #[tokio::test]
+    async fn line_with_many_breaks_is_searched_once_and_lets_other_tasks_run() {
+        let input = [b"GET /a", &b" \n".repeat(4 << 20)[..], b" HTTP/1.1\r\n\r\n"].concat();
+        let mut output = Vec::new();
+        let mut forward = Box::pin(forward_requests(&input[..], &mut output, u64::MAX));
+        assert!(futures::FutureExt::now_or_never(&mut forward).is_none());
+        forward.await.unwrap();
+        assert_eq!(output, b"GET /a HTTP/1.1\r\n\r\n");
+    }
 }

@@ -17,6 +17,7 @@ mod public_routes;
 mod request;
 mod request_memory;
 mod response;
+mod route_class;
 mod router;
 mod routes;
 mod server;
@@ -33,7 +34,7 @@ use axum::{
     http::header,
     response::{IntoResponse, Response},
 };
-use dorado_node::{MemoryAccount, Node};
+use dorado_node::Node;
 use futures::future::BoxFuture;
 use tokio::{net::TcpListener, task::JoinSet};
 
@@ -55,6 +56,7 @@ use crate::{
     request::{ApiRequest, ApiResult},
     request_memory::{Budgets, RequestMemory, wait_for_overload},
     response::track_response,
+    route_class::{RouteClass, RouteRules},
     router::RouterBuilder,
     routes::{
         admin, admission, batch, damage, diagnosis, key_value, leave, overview, scan, stations,
@@ -62,6 +64,7 @@ use crate::{
     },
     server::ConnectionAbort,
     uri::Query,
+    write_headers::check_write_headers,
 };
 
 /// Serves the API of `node` on `listener` until the future is dropped, or until a client has
@@ -87,7 +90,7 @@ pub async fn serve_api(
     let metrics = Arc::new(RequestMetrics::new());
     let budgets = Budgets::new(limits);
     let api = Arc::new(Api { authenticator, metrics, budgets, upload_statistics });
-    let refuse = api.create_handler("unknown", None, move |_, _| {
+    let refuse = api.create_handler(RouteClass::Unknown, None, move |_, _| {
         std::future::ready(refuse_connection(limits.compute_connection_limits().0))
     });
     let refusal_router = Router::new().fallback(refuse);
@@ -113,69 +116,70 @@ type ParameterNames = Option<Arc<[String]>>;
 
 impl Api {
     fn create_router(self: &Arc<Self>) -> Router {
+        use RouteClass::*;
         let request_metrics = self.metrics.clone();
         let [metrics_uploads, diagnosis_uploads] = [(); 2].map(|()| self.upload_statistics.clone());
         let [start_path, finish_path] = [(); 2].map(|()| self.upload_statistics.spool_path.clone());
         RouterBuilder::new(self)
-            .add_route("get_value", "get", key_value::handle_get)
-            .add_route("put_value", "put", key_value::handle_put)
-            .add_route("delete_value", "delete", key_value::handle_delete)
-            .add_route("locate_key", "locate", key_value::handle_locate)
-            .add_route("scan_keys", "scan", scan::handle_scan)
-            .add_route("query_readings", "readings", routes::readings::handle_readings)
-            .add_route("read_digest", "digest", routes::digest::handle_digest)
-            .add_route("list_stations", "stations", stations::handle_stations)
-            .add_route("update_station", "put", routes::registry::handle_update)
-            .add_route("remove_station", "delete", routes::registry::handle_remove)
-            .add_route("list_ranges", "ranges", damage::handle_ranges)
-            .add_route("list_unavailable_keys", "unavailable", damage::handle_unavailable)
-            .add_route("write_batch", "batch", batch::handle_batch)
-            .add_route("read_bases", "bases", batch::handle_bases)
-            .add_route("get_status", "status", status::handle_status)
-            .add_route("get_overview", "overview", overview::handle_overview)
-            .add_route("get_metrics", "metrics", move |node, _| {
+            .add_route("get_value", Get, key_value::handle_get)
+            .add_route("put_value", Put, key_value::handle_put)
+            .add_route("delete_value", Delete, key_value::handle_delete)
+            .add_route("locate_key", Locate, key_value::handle_locate)
+            .add_route("scan_keys", Scan, scan::handle_scan)
+            .add_route("query_readings", Readings, routes::readings::handle_readings)
+            .add_route("read_digest", Digest, routes::digest::handle_digest)
+            .add_route("list_stations", Stations, stations::handle_stations)
+            .add_route("update_station", UpdateStation, routes::registry::handle_update)
+            .add_route("remove_station", RemoveStation, routes::registry::handle_remove)
+            .add_route("list_ranges", Ranges, damage::handle_ranges)
+            .add_route("list_unavailable_keys", Unavailable, damage::handle_unavailable)
+            .add_route("write_batch", Batch, batch::handle_batch)
+            .add_route("read_bases", Bases, batch::handle_bases)
+            .add_route("get_status", Status, status::handle_status)
+            .add_route("get_overview", Overview, overview::handle_overview)
+            .add_route("get_metrics", Metrics, move |node, _| {
                 std::future::ready(handle_metrics(&node, &request_metrics, &metrics_uploads))
             })
-            .add_route("list_peers", "admin", routes::peers::handle_list_peers)
-            .add_route("get_network_health", "status", routes::network::handle_network_health)
-            .add_route("get_network_metrics", "metrics", routes::network::handle_network_metrics)
-            .add_route("get_description", "openapi", openapi::handle_description)
-            .add_route("propose_first_descriptor", "admin", admin::handle_first_descriptor)
-            .add_route("install_descriptor", "admin", admin::handle_signed_descriptor)
-            .add_route("propose_loss_declaration", "admin", admin::handle_loss_declaration)
-            .add_route("propose_loss_declarations", "admin", admin::handle_loss_declarations)
-            .add_route("propose_cancellations", "admin", admin::handle_cancellations)
-            .add_route("close_loss", "admin", admin::handle_loss_closure)
-            .add_route("propose_restore_acceptances", "admin", admin::handle_restore_acceptances)
-            .add_route("list_archived_writes", "admin", routes::archive::handle_list)
-            .add_route("merge_archived_writes", "admin", routes::archive::handle_merge)
-            .add_route("discard_archived_writes", "admin", routes::archive::handle_discard)
-            .add_route("clear_key", "admin", admin::handle_clear)
-            .add_route("list_join_addresses", "admin", admission::handle_join_addresses)
-            .add_route("check_revocation", "admin", admission::handle_revocation_check)
-            .add_route("install_revocation", "admin", admission::handle_revocation)
-            .add_route("get_retention_policy", "status", routes::retention::handle_get_policy)
-            .add_route("install_retention_policy", "admin", routes::retention::handle_signed_policy)
-            .add_route("get_diagnosis", "admin", move |node, request| {
+            .add_route("list_peers", Admin, routes::peers::handle_list_peers)
+            .add_route("get_network_health", Status, routes::network::handle_network_health)
+            .add_route("get_network_metrics", Metrics, routes::network::handle_network_metrics)
+            .add_route("get_description", Description, openapi::handle_description)
+            .add_route("propose_first_descriptor", Admin, admin::handle_first_descriptor)
+            .add_route("install_descriptor", Admin, admin::handle_signed_descriptor)
+            .add_route("propose_loss_declaration", Admin, admin::handle_loss_declaration)
+            .add_route("propose_loss_declarations", Admin, admin::handle_loss_declarations)
+            .add_route("propose_cancellations", Admin, admin::handle_cancellations)
+            .add_route("close_loss", Admin, admin::handle_loss_closure)
+            .add_route("propose_restore_acceptances", Admin, admin::handle_restore_acceptances)
+            .add_route("list_archived_writes", Admin, routes::archive::handle_list)
+            .add_route("merge_archived_writes", Admin, routes::archive::handle_merge)
+            .add_route("discard_archived_writes", Admin, routes::archive::handle_discard)
+            .add_route("clear_key", Admin, admin::handle_clear)
+            .add_route("list_join_addresses", Admin, admission::handle_join_addresses)
+            .add_route("check_revocation", Admin, admission::handle_revocation_check)
+            .add_route("install_revocation", Admin, admission::handle_revocation)
+            .add_route("get_retention_policy", Status, routes::retention::handle_get_policy)
+            .add_route("install_retention_policy", Admin, routes::retention::handle_signed_policy)
+            .add_route("get_diagnosis", Admin, move |node, request| {
                 diagnosis::handle_diagnosis(node, request, diagnosis_uploads.get_last_refusal())
             })
-            .add_route("start_leave", "admin", move |node, request| {
+            .add_route("start_leave", Admin, move |node, request| {
                 leave::handle_start(node, request, start_path.clone())
             })
-            .add_route("cancel_leave", "admin", leave::handle_cancel)
-            .add_route("finish_leave", "admin", move |node, _| {
+            .add_route("cancel_leave", Admin, leave::handle_cancel)
+            .add_route("finish_leave", Admin, move |node, _| {
                 leave::handle_finish(node, finish_path.clone())
             })
             .finish()
             .merge(dashboard::create_router())
-            .method_not_allowed_fallback(self.create_handler("unknown", None, handle_wrong_method))
-            .fallback(self.create_handler("unknown", None, handle_unknown_route))
+            .method_not_allowed_fallback(self.create_handler(Unknown, None, handle_wrong_method))
+            .fallback(self.create_handler(Unknown, None, handle_unknown_route))
     }
 
-    /// Wraps `handle` in authorization, query parsing, limits, and metrics with the label `operation`.
+    /// Wraps `handle` in authorization, query parsing, limits and metrics, by the rules of `class`.
     fn create_handler<H, F>(
         self: &Arc<Self>,
-        operation: &'static str,
+        class: RouteClass,
         parameter_names: ParameterNames,
         handle: H,
     ) -> impl FnOnce(Request) -> BoxFuture<'static, Response> + Clone + Send + Sync + use<H, F>
@@ -183,29 +187,24 @@ impl Api {
         H: Fn(Node, ApiRequest) -> F + Clone + Send + Sync + 'static,
         F: Future<Output = ApiResult> + Send,
     {
-        let api = self.clone();
+        let (api, rules) = (self.clone(), class.get_rules());
         move |request: Request| {
             Box::pin(async move {
-                let timer = api.metrics.start_timer(operation);
-                let RequestMemory { account, base_bytes, admission_timeout } =
-                    api.budgets.assign_request(operation);
-                let (node, mut request) = match api.accept_request(
-                    request,
-                    operation,
-                    parameter_names.as_deref(),
-                    &account,
-                ) {
-                    Ok(accepted) => accepted,
-                    Err(error) => {
-                        return track_response(error.into_response(), timer, None, async {});
-                    }
-                };
+                let timer = api.metrics.start_timer(rules.metric_label);
+                let accepted = api.accept_request(request, rules, parameter_names.as_deref());
+                let (node, mut request, RequestMemory { account, admission_timeout }) =
+                    match accepted {
+                        Ok(accepted) => accepted,
+                        Err(error) => {
+                            return track_response(error.into_response(), timer, None, async {});
+                        }
+                    };
                 let connection = request.head.extensions.remove::<ConnectionAbort>();
                 let connection = connection.expect("the server adds the extension");
                 let revocation = wait_for_revocation(&node, &request);
                 let mut charge = None;
                 let run_handler = async {
-                    charge = Some(account.charge_bytes(base_bytes).await);
+                    charge = Some(account.charge_bytes(rules.base_bytes).await);
                     handle(node.clone(), request).await
                 };
                 let result = tokio::select! {
@@ -227,18 +226,20 @@ impl Api {
     fn accept_request(
         &self,
         request: Request,
-        operation: &str,
+        rules: RouteRules,
         parameter_names: Option<&[String]>,
-        account: &Arc<MemoryAccount>,
-    ) -> Result<(Node, ApiRequest), error::ApiError> {
+    ) -> Result<(Node, ApiRequest, RequestMemory), error::ApiError> {
         let (head, body) = request.into_parts();
-        // Wrapped first, so that a refused request's body is discarded too.
-        let body = RequestBody::new(body, &head.headers, account.clone());
-        let node = self.authenticator.authorize_request(&head, operation)?;
-        let node = node.with_memory_account(account.clone());
+        let authorized = self.authenticator.authorize_request(&head, rules.role);
+        let roles = authorized.as_ref().map(|(_, roles)| *roles).unwrap_or_default();
+        let memory = self.budgets.assign_request(rules.budget, roles);
+        // Wrapped before the first error, so that a refused request's body is discarded too.
+        let body = RequestBody::new(body, &head.headers, memory.account.clone());
+        let node = authorized?.0.with_memory_account(memory.account.clone());
         let query_text = parameter_names.and(head.uri.query()).unwrap_or_default();
         let query = Query::parse(query_text, parameter_names.unwrap_or_default())?;
-        Ok((node, ApiRequest { timeout: query.parse_timeout()?, head, query, body }))
+        check_write_headers(&head, rules.conditions)?;
+        Ok((node, ApiRequest { timeout: query.parse_timeout()?, head, query, body }, memory))
     }
 }
 

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 
 use crate::{
     error::{ApiError, ErrorCode},
+    route_class::{Budget, Roles},
     server::ServerLimits,
 };
 
@@ -18,10 +19,6 @@ const OPERATOR_BUDGET_BYTES: usize = 48 << 20;
 const ADMISSION_TIMEOUT: Duration = Duration::from_millis(400);
 /// The same for the requests of operators' commands.
 const OPERATOR_ADMISSION_TIMEOUT: Duration = Duration::from_secs(60);
-/// The memory of the calls to the holders of one range.
-const QUORUM_BYTES: usize = 32 << 10;
-/// The memory of a page of ranges, keys or peers.
-const REPORT_BYTES: usize = 256 << 10;
 
 pub struct Budgets {
     bodies: Arc<MemoryBudget>,
@@ -33,8 +30,6 @@ pub struct Budgets {
 /// How one request is charged.
 pub struct RequestMemory {
     pub account: Arc<MemoryAccount>,
-    /// What the request holds besides its body and its records.
-    pub base_bytes: usize,
     pub admission_timeout: Duration,
 }
 
@@ -48,21 +43,17 @@ impl Budgets {
         }
     }
 
-    pub fn assign_request(&self, operation: &str) -> RequestMemory {
-        let (budget, base_bytes, admission_timeout) = match operation {
-            "put" | "delete" | "batch" | "bases" => (&self.bodies, 0, ADMISSION_TIMEOUT),
-            "get" | "locate" | "scan" | "readings" => {
-                (&self.reads, QUORUM_BYTES, ADMISSION_TIMEOUT)
+    /// Returns an account in the `budget` of a route, if a token with `roles` may use that one.
+    pub fn assign_request(&self, budget: Budget, roles: Roles) -> RequestMemory {
+        let (budget, admission_timeout) = match budget {
+            Budget::Writes if roles.is_writer => (&self.bodies, ADMISSION_TIMEOUT),
+            Budget::Surveys if roles.is_operator => (&self.surveys, OPERATOR_ADMISSION_TIMEOUT),
+            Budget::Admin if roles.is_operator => (&self.admin, OPERATOR_ADMISSION_TIMEOUT),
+            Budget::Reads | Budget::Writes | Budget::Surveys | Budget::Admin => {
+                (&self.reads, ADMISSION_TIMEOUT)
             }
-            "ranges" | "unavailable" => {
-                (&self.surveys, 2 * REPORT_BYTES, OPERATOR_ADMISSION_TIMEOUT)
-            }
-            "admin" | "status" | "metrics" | "unknown" => {
-                (&self.admin, 0, OPERATOR_ADMISSION_TIMEOUT)
-            }
-            _ => (&self.reads, REPORT_BYTES, ADMISSION_TIMEOUT),
         };
-        RequestMemory { account: budget.create_account(), base_bytes, admission_timeout }
+        RequestMemory { account: budget.create_account(), admission_timeout }
     }
 }
 

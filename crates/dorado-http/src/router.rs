@@ -16,6 +16,7 @@ use crate::{
     Api,
     openapi::{create_description, list_operations},
     request::{ApiRequest, ApiResult},
+    route_class::RouteClass,
     uri::TIMEOUT_PARAMETER,
 };
 
@@ -52,17 +53,12 @@ impl RouterBuilder<'_> {
         RouterBuilder { api, router: Router::new(), unbound_routes: routes.collect() }
     }
 
-    /// Serves `operation_id` with `handle`, and counts its requests under `metric_label`.
+    /// Serves `operation_id` with `handle`, under the rules of `class`.
     ///
     /// # Panics
     ///
     /// Panics if the description has no such operation.
-    pub fn add_route<H, F>(
-        mut self,
-        operation_id: &str,
-        metric_label: &'static str,
-        handle: H,
-    ) -> Self
+    pub fn add_route<H, F>(mut self, operation_id: &str, class: RouteClass, handle: H) -> Self
     where
         H: Fn(Node, ApiRequest) -> F + Clone + Send + Sync + 'static,
         F: Future<Output = ApiResult> + Send + 'static,
@@ -70,7 +66,7 @@ impl RouterBuilder<'_> {
         let Some(route) = self.unbound_routes.remove(operation_id) else {
             panic!("operation {operation_id} is not listed in openapi.rs, or is bound twice");
         };
-        let handler = self.api.create_handler(metric_label, Some(route.parameter_names), handle);
+        let handler = self.api.create_handler(class, Some(route.parameter_names), handle);
         let method_router = on(route.method, handler);
         self.router = match route.path.strip_suffix("{key}") {
             // A key may contain `/`. A wildcard does not match the empty key, which is an invalid

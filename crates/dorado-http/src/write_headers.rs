@@ -1,11 +1,10 @@
 //! The headers that change the meaning of a write. Each is obeyed or refused, and never ignored.
 
-use axum::http::{HeaderMap, header};
-use dorado_node::Condition;
+use axum::http::{HeaderMap, header, request::Parts};
 
 use crate::{
     error::{ApiError, ErrorCode},
-    preconditions::parse_condition_headers,
+    route_class::Conditions,
 };
 
 /// Ignoring one of these would replace a value that the client has protected, or store a part of a
@@ -13,16 +12,21 @@ use crate::{
 const REFUSED_HEADER_NAMES: [&str; 5] =
     ["If", "If-Unmodified-Since", "Range", "Content-Range", "Content-Encoding"];
 
-/// Returns the condition of a put or a delete. Fails if it cannot obey one of `headers`.
-pub fn parse_write_headers(headers: &HeaderMap) -> Result<Condition, ApiError> {
-    refuse_headers(headers, &REFUSED_HEADER_NAMES)?;
-    parse_condition_headers(headers)
-}
-
-/// Fails if `headers` has one that would change the meaning of a batch, whose conditions are in its body.
-pub fn check_batch_headers(headers: &HeaderMap) -> Result<(), ApiError> {
-    refuse_headers(headers, &REFUSED_HEADER_NAMES)?;
-    refuse_headers(headers, &["If-Match", "If-None-Match"])
+/// Fails if `head` is that of a write, and has a header that a route with `conditions` cannot obey.
+pub fn check_write_headers(head: &Parts, conditions: Conditions) -> Result<(), ApiError> {
+    match conditions {
+        _ if head.method.is_safe() => return Ok(()),
+        Conditions::Irrelevant => return Ok(()),
+        Conditions::Refused => refuse_headers(&head.headers, &["If-Match", "If-None-Match"])?,
+        Conditions::Obeyed => {}
+    }
+    refuse_headers(&head.headers, &REFUSED_HEADER_NAMES)?;
+    // The server removes one `chunked`, and leaves any other coding in the body.
+    match Vec::from_iter(head.headers.get_all(header::TRANSFER_ENCODING))[..] {
+        [] => Ok(()),
+        [coding] if coding.as_bytes().eq_ignore_ascii_case(b"chunked") => Ok(()),
+        _ => Err(ErrorCode::InvalidHeader.with_message("Transfer-Encoding must be chunked")),
+    }
 }
 
 fn refuse_headers(headers: &HeaderMap, names: &[&str]) -> Result<(), ApiError> {

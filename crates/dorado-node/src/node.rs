@@ -1,12 +1,15 @@
 //! The public handle of a running peer.
 
-use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{Descriptor, Key, KeyInterval, PeerId, survey::RangeHealth};
 use dorado_net::{AccessError, Scope, Subject};
 use dorado_storage::StoreError;
-use futures::stream::BoxStream;
+use futures::{
+    future::{Either, select},
+    stream::BoxStream,
+};
 
 use crate::{
     Environment, Location, MemoryAccount, NodeConfig, NodeStatus, RangePage, Record, RequestError,
@@ -16,6 +19,9 @@ use crate::{
     ring::LocalStore,
     supervisor::Supervisor,
 };
+
+/// The wall clock may jump, or advance while the machine is suspended.
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A running peer. Any peer serves every key.
 ///
@@ -77,12 +83,26 @@ impl Node {
         RequestError::Overloaded(admission.refusal.wait().await.clone())
     }
 
-    /// Completes once this peer knows that this handle's credential is revoked.
+    /// Completes once this peer knows that this handle's credential is revoked, or has expired.
     pub async fn wait_until_revoked(&self) -> AccessError {
         let Some(authority) = &self.authority else { return std::future::pending().await };
         let revocations = self.supervisor.get_peer().ring.config.revocations.clone();
-        revocations.wait_until_revoked([Subject::Credential(authority.id); 2]).await;
-        AccessError::Revoked(authority.id)
+        let runtime = self.supervisor.get_peer().rpc.runtime.clone();
+        let revocation =
+            pin!(revocations.wait_until_revoked([Subject::Credential(authority.id); 2]));
+        let expiry = pin!(async {
+            let Some(time_s) = authority.limits.expiry_time_s else {
+                return std::future::pending().await;
+            };
+            while !authority.limits.has_expired(runtime.get_unix_time()) {
+                let remaining = Duration::from_secs(time_s).saturating_sub(runtime.get_unix_time());
+                runtime.sleep(remaining.min(EXPIRY_CHECK_INTERVAL)).await;
+            }
+        });
+        match select(revocation, expiry).await {
+            Either::Left(_) => AccessError::Revoked(authority.id),
+            Either::Right(_) => AccessError::Expired(authority.id),
+        }
     }
 
     /// Returns the scope of this handle's credential. Fails if it has none, or a revoked one.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use dorado_core::station_limits::WriteRate;
+use dorado_core::{duration::parse_duration, station_limits::WriteRate};
 
 /// Returns the bytes of a size such as `4MB` or `1.5GiB`.
 pub fn parse_size(text: &str) -> Result<u64, String> {
@@ -82,7 +82,7 @@ pub fn parse_interval(text: &str) -> Result<Duration, String> {
 
 fn parse_duration_up_to(text: &str, maximum: Duration) -> Option<Duration> {
     let allowed_durations = Duration::from_millis(10)..=maximum;
-    humantime::parse_duration(text).ok().filter(|duration| allowed_durations.contains(duration))
+    parse_duration(text).ok().filter(|duration| allowed_durations.contains(duration))
 }
 
 fn parse_positive_quantity(text: &str) -> Option<u64> {

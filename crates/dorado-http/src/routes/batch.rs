@@ -27,7 +27,6 @@ use crate::{
     preconditions::parse_condition_fields,
     request::{ApiRequest, ApiResult},
     request_memory::create_overload_error,
-    write_headers::check_batch_headers,
 };
 
 const BATCH_LIMIT: BodyLimit =
@@ -96,7 +95,6 @@ fn charge_keys<'a>(
     responses((status = 200, description = "One result per write", body = BatchResponse)),
 )]
 pub async fn handle_batch(node: Node, mut request: ApiRequest) -> ApiResult {
-    check_batch_headers(&request.head.headers)?;
     let format = request.get_stream_format(header::CONTENT_TYPE);
     let body = request.body.read_to_end(BATCH_LIMIT, request.timeout).await?;
     let writes = parse_batch(body, format)?;

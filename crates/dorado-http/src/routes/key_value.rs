@@ -14,9 +14,8 @@ use crate::{
     body::BodyLimit,
     error::ErrorCode,
     openapi::BinaryBody,
-    preconditions::create_etag_header,
+    preconditions::{create_etag_header, parse_condition_headers},
     request::{ApiRequest, ApiResult},
-    write_headers::parse_write_headers,
 };
 
 const VALUE_LIMIT: BodyLimit =
@@ -25,7 +24,7 @@ const VALUE_LIMIT: BodyLimit =
 /// The conditions of a put or a delete.
 #[derive(IntoParams)]
 #[into_params(parameter_in = Header)]
-#[expect(dead_code, reason = "a description of headers that `parse_write_headers` parses")]
+#[expect(dead_code, reason = "a description of headers that `parse_condition_headers` parses")]
 struct ConditionHeaders {
     /// The `ETag` that the key's value must have, or `*` for any value
     #[param(rename = "If-Match", nullable = false)]
@@ -47,7 +46,7 @@ struct ConditionHeaders {
     ),
 )]
 pub async fn handle_put(node: Node, mut request: ApiRequest) -> ApiResult {
-    let condition = parse_write_headers(&request.head.headers)?;
+    let condition = parse_condition_headers(&request.head.headers)?;
     let key = request.parse_key()?;
     let value = request.body.read_to_end(VALUE_LIMIT, request.timeout).await?;
     let write = Write { key, value: Some(value.freeze()) };
@@ -65,7 +64,7 @@ pub async fn handle_put(node: Node, mut request: ApiRequest) -> ApiResult {
     ),
 )]
 pub async fn handle_delete(node: Node, request: ApiRequest) -> ApiResult {
-    let condition = parse_write_headers(&request.head.headers)?;
+    let condition = parse_condition_headers(&request.head.headers)?;
     let write = Write { key: request.parse_key()?, value: None };
     Ok(encode_receipt(node.write(WriteRequest { write, condition }, request.timeout).await?))
 }

@@ -3,6 +3,7 @@
 use dorado_client::{Client, MAX_BATCH_WRITE_COUNT};
 use dorado_core::MAX_VALUE_BYTES;
 use dorado_http::ServerLimits;
+use dorado_net::Scope;
 use futures::future::join_all;
 
 use crate::{
@@ -170,4 +171,35 @@ async fn admitted_scan_ends_with_a_summary_while_another_reader_stalls() {
         response.find(r#""complete":"#).expect("an admitted scan is closed without a summary");
     let expected = r#""complete":false,"count":1,"missing":[{"start":"a\u0000","end":null"#;
     assert!(response[start..].starts_with(expected), "{}", &response[start..]);
+}
+
+#[tokio::test]
+async fn stalled_bodies_of_a_reader_do_not_block_writes() {
+    let cluster = Cluster::start().await;
+    let limits = ServerLimits { max_buffered_bytes: 1000, ..Default::default() };
+    let client = cluster.peers[0].serve_with_limits(limits).await;
+    let token = cluster.root_key.issue_credential(Scope::Reader).to_token();
+    let mut stalled = Connection::open(&client).await;
+    let headers = ["Content-Length: 1000", "Expect: 100-continue"];
+    stalled.send_head_with_token("POST /v1/bases?timeout_ms=3600000", &token, &headers).await;
+    assert_eq!(stalled.read_response().await.status, 100);
+    client.put("key", vec![0; 1000]).await.unwrap();
+}
+
+#[tokio::test]
+async fn only_an_operator_uses_the_budget_of_surveys() {
+    let cluster = Cluster::start().await;
+    let limits = ServerLimits { max_read_bytes: 1000, ..Default::default() };
+    let client = cluster.peers[0].serve_with_limits(limits).await;
+    for (scope, expected_status) in
+        [(Scope::Reader, 503), (Scope::Station("a".into()), 503), (Scope::Operator, 200)]
+    {
+        let token = cluster.root_key.issue_credential(scope).to_token();
+        for route in ["ranges", "unavailable"] {
+            let mut connection = Connection::open(&client).await;
+            let request_line = format!("GET /v1/{route}?timeout_ms=60000");
+            connection.send_head_with_token(&request_line, &token, &[]).await;
+            assert_eq!(connection.read_status().await, expected_status, "{route}");
+        }
+    }
 }

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use crate::{
     cluster::Cluster,
-    raw_http::{send_request, send_request_with_headers},
+    raw_http::{Connection, send_request, send_request_with_headers},
 };
 
 const WRITE_REQUEST_LINES: [&str; 2] = ["PUT /v1/kv/a", "DELETE /v1/kv/a"];
@@ -129,4 +129,30 @@ async fn each_condition_of_a_batch_decides_its_own_write() {
         assert_eq!(results[index].clone().unwrap().version, found.version, "write {index}");
     }
     assert_eq!(client.get("b").await.unwrap().unwrap().value, "second");
+}
+
+#[tokio::test]
+async fn write_without_conditions_refuses_their_headers() {
+    let cluster = Cluster::start_uninitialized(1).await;
+    let client = cluster.get_client(0);
+    for request_line in [
+        "POST /v1/registry?station=a",
+        "DELETE /v1/registry?station=a",
+        "POST /v1/admin/clear?key=a",
+        "POST /v1/admin/first-descriptor",
+    ] {
+        for header in ["If-Match: *", "If-None-Match: *", "Content-Encoding: gzip"] {
+            let response = send_request_with_headers(&client, request_line, &[header], "{}").await;
+            response.assert_error(400, "invalid_header", header.split(':').next().unwrap());
+        }
+    }
+}
+
+#[tokio::test]
+async fn put_refuses_a_transfer_coding_that_stays_in_its_body() {
+    let cluster = Cluster::start_uninitialized(1).await;
+    let mut connection = Connection::open(&cluster.get_client(0)).await;
+    connection.send_head("PUT /v1/kv/a", &["Transfer-Encoding: gzip, chunked"]).await;
+    connection.send_chunk(b"").await;
+    connection.read_response().await.assert_error(400, "invalid_header", "Transfer-Encoding");
 }

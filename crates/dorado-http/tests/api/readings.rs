@@ -107,6 +107,7 @@ async fn invalid_question_names_its_parameter() {
         ("station=", "station is empty"),
         ("station=a/b", "contains `/`"),
         ("last=30", "`last`"),
+        ("last=18446744073709551615s+1000ms", "`last`"),
         ("since=07/01/2027", "`since`"),
         ("last=1d&since=2027-01-07", "mutually exclusive"),
         ("since=2027-01-08&until=2027-01-07", "after its end"),

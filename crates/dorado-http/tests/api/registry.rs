@@ -185,3 +185,22 @@ async fn region_names_the_closed_loss_of_an_entry_whose_index_key_remains() {
         assert_eq!(body["closed_losses"][0]["start"], start, "{body}");
     }
 }
+
+#[tokio::test]
+async fn coordinates_keep_every_digit() {
+    let cluster = Cluster::start().await;
+    let client = &cluster.get_client(0);
+    client.update_station("north", &create_details(52.178_078_198_464_476, 9.5)).await.unwrap();
+    assert_eq!(list_names(client, "bbox=8,50,9.5,52.178078198464476").await, ["north"]);
+}
+
+#[tokio::test]
+async fn long_value_is_no_entry() {
+    let cluster = Cluster::start().await;
+    let client = &cluster.get_client(0);
+    let longest = StationDetails { name: Some("\u{1}".repeat(256)), ..create_details(1.0, 1.0) };
+    client.update_station("a", &longest).await.unwrap();
+    let nested = format!(r#"{{"version":1,"x":[{}0]}}"#, "[0],".repeat(100_000));
+    client.put(&format_registry_key("entry", "b"), nested).await.unwrap();
+    assert_eq!(list_names(client, "").await, ["a"]);
+}

@@ -1,7 +1,7 @@
 //! A revocation ends the requests that its credential has in progress.
 
 use dorado_http::ServerLimits;
-use dorado_net::{AccessCredential, Scope, Subject};
+use dorado_net::{AccessCredential, CredentialLimits, Scope, Subject};
 
 use crate::{
     cluster::{Cluster, wait_until},
@@ -82,4 +82,22 @@ async fn operator_credential_can_install_its_own_revocation() {
         .with_timeout(crate::cluster::LONG_TIMEOUT);
     client.install_revocation(&sign_revocation(&cluster, &operator)).await.unwrap();
     assert_eq!(client.get_status().await.unwrap_err().get_status(), Some(401));
+}
+
+/// The credential may expire before its request starts on a loaded machine, so that is repeated.
+#[tokio::test]
+async fn expiry_ends_a_request_in_progress() {
+    let cluster = Cluster::start_uninitialized(1).await;
+    for lifetime_s in [2, 8, 32] {
+        let expiry_time_s = Some(dorado_client::Timestamp::now().as_second() as u64 + lifetime_s);
+        let limits = CredentialLimits { expiry_time_s, rate: None };
+        let token = cluster.root_key.issue_limited_credential(Scope::Reader, limits).to_token();
+        let mut stalled = Connection::open(&cluster.get_client(0)).await;
+        let headers = ["Content-Length: 1000", "Expect: 100-continue"];
+        stalled.send_head_with_token("POST /v1/bases?timeout_ms=3600000", &token, &headers).await;
+        if stalled.read_response().await.status == 100 {
+            return stalled.read_response().await.assert_error(401, "unauthorized", "expired");
+        }
+    }
+    panic!("no request started before its credential expired");
 }

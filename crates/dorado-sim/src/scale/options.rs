@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::{ValueEnum, builder::RangedU64ValueParser, value_parser};
-use humantime::parse_duration;
+use dorado_core::duration::parse_duration;
 
 /// The size of a reading and the form of a scan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]

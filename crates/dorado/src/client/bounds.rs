@@ -34,7 +34,7 @@ pub struct ScanBounds {
 #[derive(Clone, Debug, clap::Args)]
 pub struct PeriodFlags {
     /// Only readings from this long ago until now, such as 30d or 12h
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = dorado_core::duration::parse_duration)]
     last: Option<Duration>,
     /// Only readings at this time and later, such as 2027-01-07 or
     /// 2027-01-07T15:00+01:00. Without an offset it is UTC

@@ -3,15 +3,11 @@
 //! Each subject has a file of its own, so concurrent commands need no lock. No peer reads the
 //! ledger: losing it loses the names, not the ability to revoke.
 
-use std::{
-    collections::BTreeSet,
-    fs, io,
-    path::PathBuf,
-    time::{Duration, SystemTime},
-};
+use std::{collections::BTreeSet, fs, io, path::PathBuf};
 
 use anyhow::{Context, ensure};
 use dorado_net::{AccessCredential, Scope, Subject};
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::{API_TOKEN_NAME, INVITATION_NAME, NetworkDirectory};
@@ -53,9 +49,10 @@ impl LedgerEntry {
         name: Option<String>,
     ) -> LedgerEntry {
         let limits = credential.map(AccessCredential::get_limits).unwrap_or_default();
-        let format_time = |time_s| {
-            humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(time_s))
-                .to_string()
+        let format_time = |time_s: u64| {
+            let time =
+                time_s.try_into().ok().and_then(|time_s| Timestamp::from_second(time_s).ok());
+            format!("{:.0}", time.unwrap_or(Timestamp::MAX))
         };
         let role = credential.map(|credential| match credential.get_scope() {
             Scope::Operator => "operator".to_owned(),
@@ -105,7 +102,7 @@ impl NetworkDirectory {
         name: Option<String>,
     ) -> anyhow::Result<()> {
         self.record_own_subjects()?;
-        let issued_at = Some(humantime::format_rfc3339_seconds(SystemTime::now()).to_string());
+        let issued_at = Some(format!("{:.0}", Timestamp::now()));
         let entry = LedgerEntry { issued_at, ..LedgerEntry::new(subject, credential, name) };
         self.write_ledger_entry(subject, entry)
     }

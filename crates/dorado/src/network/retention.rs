@@ -1,6 +1,6 @@
 //! `dorado network retention`.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use dorado_client::{Client, ScanParameters, Station, Timestamp};
@@ -65,7 +65,7 @@ fn parse_period(text: &str) -> Result<Period, String> {
         _ if text.split(|c: char| !c.is_alphabetic()).any(|unit| unit == "m") => {
             Err("`m` is ambiguous: write min or months".into())
         }
-        _ => humantime::parse_duration(text)
+        _ => dorado_core::duration::parse_duration(text)
             .map(|period| Period::Seconds(Some(period.as_secs())))
             .map_err(|_| "expected a duration such as 400d, `forever` or `default`".into()),
     }
@@ -75,7 +75,7 @@ fn format_period(period_s: Option<u64>) -> String {
     match period_s {
         None => "forever".into(),
         Some(seconds) if seconds < DAY_S => {
-            humantime::format_duration(Duration::from_secs(seconds)).to_string()
+            format!("{:#}", jiff::SignedDuration::from_secs(seconds as i64))
         }
         Some(seconds) => {
             format!("{} days", (seconds as f64 / DAY_S as f64 * 100.0).round() / 100.0)

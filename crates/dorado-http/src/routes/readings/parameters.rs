@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dorado_client::Timestamp;
-use dorado_core::KeyInterval;
+use dorado_core::{KeyInterval, duration::parse_duration};
 use dorado_readings::{
     check_station,
     query::{Aggregation, MAX_CLOCK_SKEW, Period, Projection, Statistic},
@@ -53,8 +53,7 @@ pub fn parse_question(request: &ApiRequest) -> Result<Question, ApiError> {
 
     let parse_time = |text: &str| TimeOptions::from_utc().parse_time(text);
     let last = query.parse_with("last", |text| {
-        humantime::parse_duration(text)
-            .map_err(|_| format!("is {text:?}, expected a duration such as 30d"))
+        parse_duration(text).map_err(|error| format!("is {text:?}, {error}"))
     })?;
     let since = query.parse_with("since", parse_time)?;
     let until = query.parse_with("until", parse_time)?;

@@ -32,6 +32,8 @@ const ENTRY_SECTION: &str = "entry";
 const ENTRY_VERSION: u32 = 1;
 const MEMBER_NAMES: [&str; 4] = ["latitude", "longitude", "elevation", "name"];
 const MAX_NAME_BYTES: usize = 256;
+/// Parsing a value takes up to 50 times its length. The longest name has 1,536 bytes in JSON.
+const MAX_ENTRY_BYTES: usize = 4 << 10;
 /// An attempt fails only if another update of the station has succeeded.
 const MAX_ATTEMPT_COUNT: usize = 32;
 
@@ -163,6 +165,9 @@ fn encode_entry(details: StationDetails) -> Bytes {
 
 /// Returns `None` for a value that no update has written. A put can store any.
 fn decode_entry(value: &[u8]) -> Option<StationDetails> {
+    if value.len() > MAX_ENTRY_BYTES {
+        return None;
+    }
     let StoredEntry { version, details } = serde_json::from_slice(value).ok()?;
     (version == ENTRY_VERSION && check_details(&details).is_ok()).then_some(details)
 }
