@@ -7,14 +7,13 @@ use std::collections::BTreeMap;
 
 use dorado_core::Key;
 use dorado_readings::{
-    Decoder, Reading,
+    Decoder, Reading, decode_reading_key,
     query::{Aggregation, Aggregator, BucketSize, Projection, Projector, Statistic, UnitSystem},
-    split_reading_key,
     time::parse_time_zone,
 };
 use dorado_tables::{
     export::{
-        ExportFormat::{self, Arrow, Csv, JsonLines, Parquet, Table, UndecodedParquet},
+        ExportFormat::{self, Arrow, Csv, JsonLines, Parquet, Table},
         create_exporter,
     },
     import::{FileKind, ImportOptions},
@@ -65,14 +64,14 @@ fn check_statistics(rows: &Rows, units: Option<UnitSystem>, bucket_size: BucketS
     let decode_row = |(key, value): (&String, _)| {
         let reading = decoder.decode_reading(Vec::as_slice(value)).ok().map(|(reading, _)| reading);
         assert_eq!(reading, Reading::decode(value).ok());
-        Some((split_reading_key(key)?.1, reading?))
+        Some((decode_reading_key(key)?.1, reading?))
     };
     let readings = BTreeMap::from_iter(rows.iter().filter_map(decode_row));
     let statistics = vec![Statistic::Mean, Statistic::Min, Statistic::Max];
     // Its clocks change by half an hour.
     let time_zone = parse_time_zone("Australia/Lord_Howe").expect("the zone exists");
     let mut aggregator = Aggregator::new(Aggregation { statistics, bucket_size, time_zone });
-    let mut projector = Projector::new(Projection { field_names: Vec::new(), units });
+    let mut projector = Projector::new(&Projection { field_names: Vec::new(), units });
     for (time, reading) in &readings {
         let projected = projector.project_reading(reading);
         Reading::decode(&projected.encode()).expect("a projected reading decodes");
@@ -96,7 +95,7 @@ fn check_input(input: &[u8]) -> bool {
         return false;
     }
     let options = ImportOptions { file_kind: Some(FileKind::Export), ..Default::default() };
-    for format in [Parquet, UndecodedParquet, JsonLines, Csv] {
+    for format in [Parquet, JsonLines, Csv] {
         let Ok(contents) = export_rows(&rows, format) else { return false };
         let (restored, rejections) = import_rows(&contents, &options).expect("an export is valid");
         assert_eq!(rejections, [""; 0], "{format:?}");

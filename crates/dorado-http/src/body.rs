@@ -16,8 +16,8 @@ use axum::{
     body::{Body, HttpBody},
     http::{HeaderMap, header},
 };
-use bytes::BytesMut;
-use dorado_node::{MemoryAccount, MemoryCharge};
+use bytes::{Bytes, BytesMut};
+use dorado_node::{MemoryAccount, MemoryCharge, attach_guard};
 use http_body_util::BodyExt;
 use tokio::time::timeout;
 
@@ -60,6 +60,11 @@ impl RequestBody {
     /// Returns a flag that is set while the route waits for the body, and so has written nothing.
     pub fn get_reading_flag(&self) -> Arc<AtomicBool> {
         self.is_being_read.clone()
+    }
+
+    /// Returns `bytes`, which were read from this body, with their charge.
+    pub fn attach_charge(&mut self, bytes: Bytes) -> Bytes {
+        attach_guard(bytes, self.charge.take())
     }
 
     /// Reads the whole body. Fails if no byte arrives for `idle_timeout`, and as soon as the

@@ -7,6 +7,7 @@
 mod authentication;
 mod body;
 mod console_request;
+mod conversion;
 mod dashboard;
 mod error;
 mod login_attempts;

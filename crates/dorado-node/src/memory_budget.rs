@@ -203,6 +203,14 @@ impl MemoryCharge {
             self.usage.charged_bytes += std::mem::take(&mut added.usage.charged_bytes);
         }
     }
+
+    /// Lowers this charge to `total_bytes`.
+    pub fn shrink_to(&mut self, total_bytes: usize) {
+        let charged_bytes = self.usage.charged_bytes.saturating_sub(total_bytes);
+        self.usage.charged_bytes -= charged_bytes;
+        let usage = Usage { charged_bytes, reserved_bytes: 0 };
+        drop(MemoryCharge { account: self.account.clone(), usage });
+    }
 }
 
 impl Drop for MemoryCharge {

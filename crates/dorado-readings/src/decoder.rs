@@ -2,9 +2,10 @@
 
 use std::borrow::Cow;
 
-use crate::{DecodeError, Field, Label, Number, Reading, Value};
+use crate::{DecodeError, Field, Label, Number, Reading, Value, limits::check_size};
 
 const OPENING: &str = r#"{"$v":1"#;
+const MIN_MATCHED_BYTES_PER_LABEL: usize = 4;
 
 /// Gives the results of [`Reading::decode`]. A canonical reading that has only labels of the last
 /// fully parsed one is matched against those, which are already checked and sorted.
@@ -20,6 +21,7 @@ impl<'a> Decoder<'a> {
         &mut self,
         stored: &'a [u8],
     ) -> Result<(Reading<'a>, Option<&'a str>), DecodeError> {
+        check_size(stored.len(), 0)?;
         let members = str::from_utf8(stored)
             .ok()
             .and_then(|text| text.strip_prefix(OPENING)?.strip_suffix('}'));
@@ -37,6 +39,10 @@ impl<'a> Decoder<'a> {
     }
 
     fn match_fields(&self, mut members: &'a str) -> Option<Vec<Field<'a>>> {
+        // Otherwise each short reading would cost as much as the long one before it.
+        if self.labels.len() * MIN_MATCHED_BYTES_PER_LABEL > members.len() {
+            return None;
+        }
         let mut fields = Vec::with_capacity(self.labels.len());
         for label in &self.labels {
             let after_label = members.strip_prefix(",\"").and_then(|rest| rest.strip_prefix(label));

@@ -9,8 +9,8 @@ use jiff::Timestamp;
 
 /// The length of a station that leaves room for `/` and the timestamp.
 const MAX_STATION_BYTES: usize = MAX_KEY_BYTES - 1 - TIMESTAMP_BYTES;
-/// 0000-01-01T00:00:00Z. An earlier timestamp has a sign, and would not sort by time.
-pub(crate) const MIN_UNIX_SECOND: i64 = -62_167_219_200;
+/// 0001-01-01T00:00:00Z. Python, R and SQL have no year 0.
+pub(crate) const MIN_TIME: Timestamp = Timestamp::constant(-62_135_596_800, 0);
 
 /// Why a station and a time have no key.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,8 +24,8 @@ pub enum InvalidKey {
     /// The station has this many bytes.
     #[error("station has {0} bytes, the limit is {MAX_STATION_BYTES}")]
     StationTooLong(usize),
-    /// The time is before the year 0.
-    #[error("time {0} is before the year 0")]
+    /// The time is before the year 1.
+    #[error("time {0} is before the year 1")]
     TimeOutOfRange(Timestamp),
 }
 
@@ -42,13 +42,18 @@ pub fn check_station(station: &str) -> Result<(), InvalidKey> {
 /// Returns the key of the reading of `station` at `time`, which is truncated to milliseconds.
 pub fn create_reading_key(station: &str, time: Timestamp) -> Result<String, InvalidKey> {
     check_station(station)?;
-    if time < Timestamp::constant(MIN_UNIX_SECOND, 0) {
+    if time < MIN_TIME {
         return Err(InvalidKey::TimeOutOfRange(time));
     }
     Ok(format_reading_key(station, time))
 }
 
 /// Returns the station and the time of `key`, if [`create_reading_key`] could have returned it.
+pub fn decode_reading_key(key: &str) -> Option<(&str, Timestamp)> {
+    split_reading_key(key).filter(|(_, time)| *time >= MIN_TIME)
+}
+
+/// Does the same, and also accepts the year 0, as retention and the backups of earlier releases do.
 pub fn split_reading_key(key: &str) -> Option<(&str, Timestamp)> {
     let (station, time) = split_station(key.as_bytes())?;
     Some((&key[..station.len()], parse_timestamp(time)?))

@@ -13,6 +13,7 @@
 mod decoder;
 mod key;
 mod label;
+pub mod limits;
 pub mod query;
 mod reading;
 pub mod region;
@@ -26,7 +27,9 @@ mod value;
 pub use dorado_core::registry_key::split_registry_key;
 
 pub use decoder::Decoder;
-pub use key::{InvalidKey, check_station, create_reading_key, split_reading_key};
+pub use key::{
+    InvalidKey, check_station, create_reading_key, decode_reading_key, split_reading_key,
+};
 pub use label::Label;
 pub use reading::{DecodeError, DuplicateField, Field, Reading};
 pub use request_target::extract_query;

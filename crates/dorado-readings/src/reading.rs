@@ -11,7 +11,11 @@ use serde::{
 };
 use serde_json::value::RawValue;
 
-use crate::{Label, Number, Value, label::is_reserved_name};
+use crate::{
+    Label, Number, Value,
+    label::is_reserved_name,
+    limits::{ExceededLimit, MAX_FIELD_COUNT, check_size},
+};
 
 const VERSION_NAME: &str = "$v";
 /// The start of every version of the stored form.
@@ -47,6 +51,9 @@ pub enum DecodeError {
     /// The value is a reading in this version of the form.
     #[error("reading has version {0} of the stored form, and this program reads {VERSION}")]
     UnknownVersion(String),
+    /// The value is too large for a reading.
+    #[error(transparent)]
+    TooLarge(#[from] ExceededLimit),
 }
 
 impl<'a> Reading<'a> {
@@ -110,15 +117,21 @@ impl<'a> Reading<'a> {
     }
 
     /// Parses the stored form. Other writers may add whitespace and nulls, and use any member order.
+    /// A value beyond the [limits](crate::limits) is not parsed.
     pub fn decode(stored: &'a [u8]) -> Result<Reading<'a>, DecodeError> {
+        check_size(stored.len(), 0)?;
         if let Some(version) = find_leading_version(stored).filter(|version| *version != VERSION) {
             return Err(DecodeError::UnknownVersion(version.into()));
         }
         let text = str::from_utf8(stored).map_err(|_| DecodeError::NotReading)?;
         let mut deserializer = serde_json::Deserializer::from_str(text);
-        (deserializer.deserialize_map(ReadingVisitor))
-            .and_then(|reading| deserializer.end().map(|()| reading))
-            .map_err(|_| DecodeError::NotReading)
+        let mut fields = Vec::with_capacity(16);
+        let result = deserializer.deserialize_map(ReadingVisitor(&mut fields));
+        check_size(stored.len(), fields.len())?;
+        result.and_then(|()| deserializer.end()).map_err(|_| DecodeError::NotReading)?;
+        let reading = Reading::new(fields).map_err(|_| DecodeError::NotReading)?;
+        reading.check_limits(stored.len())?;
+        Ok(reading)
     }
 }
 
@@ -139,18 +152,18 @@ fn append_json_string(output: &mut Vec<u8>, text: &str) {
 #[derive(Deserialize)]
 struct JsonString<'a>(#[serde(borrow)] Cow<'a, str>);
 
-struct ReadingVisitor;
+/// Appends the fields, and stops at the first one beyond the limit.
+struct ReadingVisitor<'a, 'b>(&'b mut Vec<Field<'a>>);
 
-impl<'a> Visitor<'a> for ReadingVisitor {
-    type Value = Reading<'a>;
+impl<'a> Visitor<'a> for ReadingVisitor<'a, '_> {
+    type Value = ();
 
     fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str("a reading")
     }
 
-    fn visit_map<M: MapAccess<'a>>(self, mut members: M) -> Result<Reading<'a>, M::Error> {
+    fn visit_map<M: MapAccess<'a>>(self, mut members: M) -> Result<(), M::Error> {
         let mut has_version = false;
-        let mut fields = Vec::with_capacity(16);
         while let Some((JsonString(label), json)) = members.next_entry::<_, &RawValue>()? {
             let json = json.get();
             if label == VERSION_NAME && !has_version && json.parse() == Ok(1.0) {
@@ -169,11 +182,14 @@ impl<'a> Visitor<'a> for ReadingVisitor {
             if is_reserved_name(label.get_name()) {
                 return Err(Error::custom("reserved name"));
             }
-            fields.push(Field { label, value });
+            self.0.push(Field { label, value });
+            if self.0.len() > MAX_FIELD_COUNT {
+                return Err(Error::custom("too many fields"));
+            }
         }
         if !has_version {
             return Err(Error::missing_field(VERSION_NAME));
         }
-        Reading::new(fields).map_err(Error::custom)
+        Ok(())
     }
 }

@@ -56,9 +56,11 @@ pub fn is_unit_of(name: &str, text: &str) -> bool {
 
 /// Returns true if two spellings, such as `degC` and `°C`, name one unit.
 pub fn is_same_unit(left: &str, right: &str) -> bool {
-    let normalize = |unit: &str| {
-        let unit = unit.replace('℃', "C").replace('℉', "F").replace('²', "2").replace('³', "3");
-        unit.replace("deg", "").replace(['°', 'º', ' ', '^'], "")
-    };
-    left == right || normalize(left) == normalize(right)
+    left == right || normalize_unit(left) == normalize_unit(right)
+}
+
+/// Returns the text that all spellings of a unit have in common.
+pub(crate) fn normalize_unit(unit: &str) -> String {
+    let unit = unit.replace('℃', "C").replace('℉', "F").replace('²', "2").replace('³', "3");
+    unit.replace("deg", "").replace(['°', 'º', ' ', '^'], "")
 }

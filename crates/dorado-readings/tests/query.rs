@@ -16,7 +16,7 @@ fn format_members(stored: &[u8]) -> String {
 fn project_reading(reading: &Reading, units: Option<UnitSystem>, field_names: &[&str]) -> String {
     let field_names = field_names.iter().map(|name| name.to_string()).collect();
     format_members(
-        &Projector::new(Projection { field_names, units }).project_reading(reading).encode(),
+        &Projector::new(&Projection { field_names, units }).project_reading(reading).encode(),
     )
 }
 
@@ -91,7 +91,7 @@ proptest! {
         let stored = format!(r#"{{"$v":1{members}}}"#);
         let reading = Reading::decode(stored.as_bytes()).unwrap();
         let units = Some(if is_metric { UnitSystem::Metric } else { UnitSystem::Us });
-        let mut projector = Projector::new(Projection { field_names: Vec::new(), units });
+        let mut projector = Projector::new(&Projection { field_names: Vec::new(), units });
         prop_assert_eq!(projector.project_reading(&reading).get_fields().len(), reading.get_fields().len());
         aggregate_rows(BucketSize::Day, "UTC", &[("2027-01-07T00:00Z", members.trim_start_matches(','))]);
     }
@@ -151,4 +151,56 @@ fn buckets_follow_the_local_clock() {
     assert_eq!(aggregate_rows(BucketSize::Day, berlin, &rows), expected);
     let expected = ["2026-10-24T21:30:00Z reading_count:2"];
     assert_eq!(aggregate_rows(BucketSize::Hour, "+05:30", &rows[..2]), expected);
+}
+
+fn aggregate_pair(label: &str, numbers: [f64; 2]) -> String {
+    let members = numbers.map(|number| format!(r#""{label}":{number}"#));
+    let rows = [("2027-01-07T10:00Z", &*members[0]), ("2027-01-07T11:00Z", &*members[1])];
+    aggregate_rows(BucketSize::Day, "UTC", &rows).remove(0)
+}
+
+#[test]
+fn direction_has_a_mean_only_on_a_known_scale() {
+    for (label, numbers, expected_mean) in [
+        ("WDIR[degT]", [350.0, 20.0], Some("5")),
+        ("WD10m[deg]", [350.0, 20.0], Some("5")),
+        ("WindDir[Deg]", [350.0, 20.0], Some("5")),
+        ("WindDir_D1_WVT[Degrees]", [350.0, 20.0], Some("5")),
+        ("wind_from_direction[degrees true]", [350.0, 20.0], Some("5")),
+        ("Windrichtung[Grad]", [350.0, 20.0], Some("5")),
+        ("winddir_avg10m", [350.0, 20.0], Some("5")),
+        ("wind_dir[rad]", [6.2, 0.2], Some("0.058407")),
+        ("wind_dir", [15.0, 1.0], None),
+        ("wind_dir[16 points]", [15.0, 1.0], None),
+        ("winddir[deg]", [990.0, 10.0], None),
+        ("theta[°]", [350.0, 20.0], None),
+        ("WindDir_SD1_WVT[Deg]", [10.0, 20.0], Some("15")),
+        ("SWDIR[W/m2]", [350.0, 20.0], Some("185")),
+        ("direct_radiation", [350.0, 20.0], Some("185")),
+        ("t[degC]", [350.0, 20.0], Some("185")),
+        ("Temp[°]", [10.0, 20.0], Some("15")),
+    ] {
+        let row = aggregate_pair(label, numbers);
+        let mean = row.split(',').find(|member| member.contains("_mean"));
+        assert_eq!(mean.and_then(|member| member.rsplit(':').next()), expected_mean, "{row}");
+    }
+}
+
+#[test]
+fn day_has_one_row_if_clocks_change_across_midnight() {
+    // The clocks go back from 00:01 to 23:01.
+    let newfoundland = "NST3:30NDT,M3.2.0/0:01,M11.1.0/0:01";
+    let times =
+        ["2009-11-01T02:00Z", "2009-11-01T02:30Z", "2009-11-01T03:00Z", "2009-11-01T04:00Z"];
+    let expected = ["2009-10-31T02:30:00Z reading_count:1", "2009-11-01T02:30:00Z reading_count:3"];
+    assert_eq!(
+        aggregate_rows(BucketSize::Day, newfoundland, &times.map(|time| (time, ""))),
+        expected
+    );
+
+    // The clocks go forward from 23:30 to 00:30.
+    let toronto = "EST5EDT,M3.5.0/23:30,M10.5.0";
+    let times = ["2019-04-01T04:30Z", "2019-04-01T04:45Z", "2019-04-01T12:00Z"];
+    let expected = ["2019-04-01T04:30:00Z reading_count:3"];
+    assert_eq!(aggregate_rows(BucketSize::Day, toronto, &times.map(|time| (time, ""))), expected);
 }

@@ -49,7 +49,7 @@ proptest! {
     }
 
     #[test]
-    fn keys_round_trip(station in "[^/]{1,12}", millisecond in -62_167_219_200_000i64..253_402_000_000_000) {
+    fn keys_round_trip(station in "[^/]{1,12}", millisecond in -62_135_596_800_000i64..253_402_000_000_000) {
         let time = Timestamp::from_millisecond(millisecond).unwrap();
         let key = create_reading_key(&station, time).unwrap();
         prop_assert_eq!(split_reading_key(&key), Some((station.as_str(), time)));
@@ -124,5 +124,30 @@ fn other_keys_are_not_reading_keys() {
         ["a", "/2027-01-07T15:00:00.000Z", "a/2027-01-07T15:00:00Z", "a/2027-02-30T15:00:00.000Z"]
     {
         assert_eq!(split_reading_key(key), None, "{key}");
+    }
+}
+
+#[test]
+fn both_decoders_accept_a_reading_at_each_limit_and_none_beyond() {
+    use dorado_readings::limits::*;
+    let encode_members = |members: String| format!(r#"{{"$v":1{members}}}"#);
+    for excess in [0, 1] {
+        let fields = (0..MAX_FIELD_COUNT + excess).map(|index| format!(r#","{index:04}":1"#));
+        let text = "x".repeat(MAX_READING_BYTES + excess - r#"{"$v":1,"a":""}"#.len());
+        for (members, limit) in [
+            (fields.collect(), ExceededLimit::Fields),
+            (format!(r#","a":"{text}""#), ExceededLimit::Bytes(MAX_READING_BYTES + 1)),
+            (
+                format!(r#","{}":1"#, "a".repeat(MAX_LABEL_BYTES + excess)),
+                ExceededLimit::LabelBytes(MAX_LABEL_BYTES + 1),
+            ),
+        ] {
+            let stored = encode_members(members);
+            let expected = (excess == 1).then_some(DecodeError::TooLarge(limit));
+            assert_eq!(Reading::decode(stored.as_bytes()).err(), expected);
+            let mut decoder = Decoder::default();
+            decoder.decode_reading(br#"{"$v":1,"a":1}"#).unwrap();
+            assert_eq!(decoder.decode_reading(stored.as_bytes()).err(), expected);
+        }
     }
 }

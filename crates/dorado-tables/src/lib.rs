@@ -10,5 +10,4 @@ pub mod import;
 mod spelling;
 mod stored_forms;
 
-/// The maximum number of columns of a table.
-const MAX_COLUMN_COUNT: usize = 4096;
+use dorado_readings::limits::MAX_COLUMN_COUNT;

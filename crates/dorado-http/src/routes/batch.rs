@@ -22,6 +22,7 @@ use serde_json::value::RawValue;
 
 use crate::{
     body::BodyLimit,
+    conversion::run_conversion,
     error::{ApiError, ErrorCode},
     openapi::{BatchLine, BinaryBody},
     preconditions::parse_condition_fields,
@@ -133,7 +134,8 @@ pub async fn handle_batch(node: Node, mut request: ApiRequest) -> ApiResult {
 )]
 pub async fn handle_bases(node: Node, mut request: ApiRequest) -> ApiResult {
     let body = request.body.read_to_end(BATCH_LIMIT, request.timeout).await?;
-    let keys = parse_keys(&body)?;
+    let body = request.body.attach_charge(body.freeze());
+    let keys = run_conversion(body.len(), move || parse_keys(&body)).await?;
     let charge = charge_keys(&request, keys.iter())?;
     let bases = node.read_bases(&keys, request.timeout).await?;
     let results = bases.into_iter().map(|WriteBase { version, entry, .. }| KeyBase {

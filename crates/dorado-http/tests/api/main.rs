@@ -5,6 +5,7 @@ mod bad_input;
 mod batch;
 mod cluster;
 mod key_value;
+mod large_readings;
 mod limits;
 mod openapi;
 mod operations;

@@ -2,14 +2,15 @@
 
 use std::{collections::BTreeMap, ops::Range, str::FromStr};
 
-use jiff::{SignedDuration, Timestamp, tz::TimeZone};
+use jiff::{SignedDuration, Timestamp, civil::Date, tz::TimeZone};
 
-use super::{UnknownChoice, parse_choice, round_result};
-use crate::{Field, Label, Reading, Value};
+use super::{UnknownChoice, accumulator::Accumulator, parse_choice};
+use crate::{Field, Label, Reading, Value, key::MIN_TIME, limits::MAX_FIELD_COUNT};
 
 const HOUR: SignedDuration = SignedDuration::from_hours(1);
-/// Directions whose mean vector is shorter than this cancel out, and have no mean.
-const MIN_MEAN_VECTOR_LENGTH: f64 = 1e-9;
+const SECOND: SignedDuration = SignedDuration::from_secs(1);
+/// The memory of a finished row besides its stored form.
+const ROW_OVERHEAD_BYTES: usize = 128;
 
 /// A function of the numbers of one field.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,78 +73,43 @@ impl Aggregation {
                     time.checked_sub(SignedDuration::new(seconds, local.subsec_nanosecond()));
                 [start.clone(), start.and_then(|start| start.checked_add(HOUR))]
             }
-            BucketSize::Day => [Ok(local.date()), local.date().tomorrow()]
-                .map(|date| Ok(date?.to_zoned_datetime(self.time_zone.clone())?.timestamp())),
+            BucketSize::Day => {
+                // Clocks that are set back across midnight repeat a part of the previous date.
+                let tomorrow = local.date().tomorrow();
+                let date = match tomorrow.clone().and_then(|date| self.find_day_start(date)) {
+                    Ok(start) if start <= time => tomorrow,
+                    _ => Ok(local.date()),
+                };
+                [date.clone(), date.and_then(Date::tomorrow)].map(|date| self.find_day_start(date?))
+            }
         };
-        start.unwrap_or(Timestamp::MIN)..end.unwrap_or(Timestamp::MAX)
-    }
-}
-
-#[derive(Clone, Copy)]
-enum Accumulator {
-    Scalar { count: f64, sum: f64, minimum: f64, maximum: f64 },
-    Direction { count: f64, east: f64, north: f64 },
-}
-
-impl Accumulator {
-    fn new(label: &Label) -> Accumulator {
-        let name = label.get_name().to_ascii_lowercase();
-        let is_direction = match label.get_unit() {
-            "deg" | "°" | "degree" | "degrees" => name.contains("dir"),
-            "" => name.ends_with("dir") || name.ends_with("direction"),
-            _ => false,
-        };
-        match is_direction {
-            true => Accumulator::Direction { count: 0.0, east: 0.0, north: 0.0 },
-            false => Accumulator::Scalar {
-                count: 0.0,
-                sum: 0.0,
-                minimum: f64::INFINITY,
-                maximum: f64::NEG_INFINITY,
-            },
-        }
+        start.unwrap_or(MIN_TIME).max(MIN_TIME)..end.unwrap_or(Timestamp::MAX)
     }
 
-    fn add_number(&mut self, number: f64) {
-        match self {
-            Accumulator::Scalar { count, sum, minimum, maximum } => {
-                *count += 1.0;
-                *sum += number;
-                *minimum = minimum.min(number);
-                *maximum = maximum.max(number);
-            }
-            Accumulator::Direction { count, east, north } => {
-                *count += 1.0;
-                *east += number.to_radians().sin();
-                *north += number.to_radians().cos();
-            }
+    /// Returns the first time at which the local date is `date` or later.
+    fn find_day_start(&self, date: Date) -> Result<Timestamp, jiff::Error> {
+        let midnight = date.to_zoned_datetime(self.time_zone.clone())?;
+        if midnight.datetime() == date.at(0, 0, 0, 0) {
+            return Ok(midnight.timestamp());
         }
-    }
-
-    fn compute_statistic(self, statistic: Statistic) -> Option<f64> {
-        match (self, statistic) {
-            (Accumulator::Scalar { count, sum, .. }, Statistic::Mean) => {
-                Some(round_result(sum / count))
-            }
-            (Accumulator::Scalar { minimum, .. }, Statistic::Min) => Some(minimum),
-            (Accumulator::Scalar { maximum, .. }, Statistic::Max) => Some(maximum),
-            (Accumulator::Direction { count, east, north }, Statistic::Mean) => {
-                let degrees =
-                    round_result(east.atan2(north).to_degrees().rem_euclid(360.0)) % 360.0;
-                (east.hypot(north) > MIN_MEAN_VECTOR_LENGTH * count).then_some(degrees)
-            }
-            (Accumulator::Direction { .. }, _) => None,
-        }
+        // The clocks have skipped midnight.
+        let mut transitions = self.time_zone.preceding(midnight.timestamp().checked_add(SECOND)?);
+        Ok(transitions.next().map_or(midnight.timestamp(), |transition| transition.timestamp()))
     }
 }
 
 /// Computes an [`Aggregation`] of one station's readings, which arrive in time order.
+#[derive(Clone)]
 pub struct Aggregator {
     aggregation: Aggregation,
     bucket: Range<Timestamp>,
     reading_count: u32,
-    accumulators: BTreeMap<String, (Label<'static>, Accumulator)>,
+    /// By label, for the first [`MAX_FIELD_COUNT`] numeric fields of the bucket.
+    accumulators: BTreeMap<String, Accumulator>,
+    /// The numbers of its other fields.
+    omitted_value_count: u32,
     rows: Vec<(Range<Timestamp>, Vec<u8>)>,
+    row_bytes: usize,
 }
 
 impl Aggregator {
@@ -152,8 +118,17 @@ impl Aggregator {
         aggregation.statistics.sort();
         aggregation.statistics.dedup();
         let bucket = Timestamp::MIN..Timestamp::MIN;
-        let accumulators = BTreeMap::new();
-        Aggregator { aggregation, bucket, reading_count: 0, accumulators, rows: Vec::new() }
+        let (reading_count, accumulators, omitted_value_count, rows, row_bytes) =
+            Default::default();
+        Aggregator {
+            aggregation,
+            bucket,
+            reading_count,
+            accumulators,
+            omitted_value_count,
+            rows,
+            row_bytes,
+        }
     }
 
     /// Adds the numbers of the reading at `time`.
@@ -168,15 +143,21 @@ impl Aggregator {
         self.reading_count += 1;
         for Field { label, value } in reading.get_fields() {
             let Value::Number(number) = value else { continue };
-            if let Some((_, accumulator)) = self.accumulators.get_mut(label.as_str()) {
+            if let Some(accumulator) = self.accumulators.get_mut(label.as_str()) {
                 accumulator.add_number(number.to_f64());
-            } else {
+            } else if self.accumulators.len() < MAX_FIELD_COUNT {
                 let mut accumulator = Accumulator::new(label);
                 accumulator.add_number(number.to_f64());
-                self.accumulators
-                    .insert(label.to_string(), (label.clone().into_owned(), accumulator));
+                self.accumulators.insert(label.to_string(), accumulator);
+            } else {
+                self.omitted_value_count = self.omitted_value_count.saturating_add(1);
             }
         }
+    }
+
+    /// Returns the memory of the rows that [`Aggregator::take_finished_rows`] would return.
+    pub fn get_row_bytes(&self) -> usize {
+        self.row_bytes
     }
 
     fn finish_bucket(&mut self) {
@@ -185,7 +166,11 @@ impl Aggregator {
             return;
         }
         let mut numbers = vec![(Label::new("reading_count", ""), f64::from(reading_count))];
-        for (label, accumulator) in std::mem::take(&mut self.accumulators).into_values() {
+        if let count @ 1.. = std::mem::take(&mut self.omitted_value_count) {
+            numbers.push((Label::new("omitted_value_count", ""), f64::from(count)));
+        }
+        for (label, accumulator) in std::mem::take(&mut self.accumulators) {
+            let label = Label(label.into());
             for &statistic in &self.aggregation.statistics {
                 let name = format!("{}_{}", label.get_name(), STATISTICS[statistic as usize].0);
                 let number = accumulator.compute_statistic(statistic);
@@ -195,11 +180,15 @@ impl Aggregator {
         let create_field = |(label, number)| Some(Field { label, value: Value::from_f64(number)? });
         let row = Reading::new(numbers.into_iter().filter_map(create_field).collect())
             .expect("the suffixes keep distinct labels distinct");
-        self.rows.push((self.bucket.clone(), row.encode()));
+        let mut stored = row.encode();
+        stored.shrink_to_fit();
+        self.row_bytes += ROW_OVERHEAD_BYTES + stored.len();
+        self.rows.push((self.bucket.clone(), stored));
     }
 
     /// Removes the rows of the buckets that precede that of the last reading.
     pub fn take_finished_rows(&mut self) -> Vec<(Range<Timestamp>, Vec<u8>)> {
+        self.row_bytes = 0;
         std::mem::take(&mut self.rows)
     }
 

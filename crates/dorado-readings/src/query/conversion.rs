@@ -1,9 +1,9 @@
 //! Converts measurements to metric or US units.
 
-use std::str::FromStr;
+use std::{str::FromStr, sync::LazyLock};
 
 use super::{UnknownChoice, parse_choice};
-use crate::is_same_unit;
+use crate::unit_symbols::normalize_unit;
 
 /// The units of a result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +68,26 @@ const QUANTITIES: [&[Unit]; 7] = [
     &[scale_unit(&["km"], 1.0), scale_unit(&["mi", "mile", "miles"], 1.609_344)],
 ];
 
+struct Spelling {
+    text: &'static str,
+    normalized: String,
+    unit: &'static Unit,
+    quantity: &'static [Unit],
+}
+
+/// Every new label is compared with each of these, so they are normalized only once.
+static SPELLINGS: LazyLock<Vec<Spelling>> = LazyLock::new(|| {
+    let mut spellings = Vec::new();
+    for quantity in QUANTITIES {
+        for unit in quantity {
+            for text in unit.spellings {
+                spellings.push(Spelling { text, normalized: normalize_unit(text), unit, quantity });
+            }
+        }
+    }
+    spellings
+});
+
 /// The conversion from one unit to another.
 #[derive(Clone, Copy)]
 pub(super) struct Conversion {
@@ -78,14 +98,13 @@ pub(super) struct Conversion {
 impl Conversion {
     /// Returns `None` if `unit` is unknown, or the same in both systems, as `%` is.
     pub fn find(unit: &str, system: UnitSystem) -> Option<Conversion> {
+        let normalized = normalize_unit(unit);
         // The letter case of one letter matters: `M` is no metre.
-        let is_spelling = |spelling: &&str| {
-            is_same_unit(spelling, unit) || unit.len() > 2 && spelling.eq_ignore_ascii_case(unit)
-        };
-        QUANTITIES.iter().find_map(|units| {
-            let source = units.iter().find(|known| known.spellings.iter().any(is_spelling))?;
-            Some(Conversion { source, target: &units[system as usize] })
-        })
+        let known = SPELLINGS.iter().find(|known| {
+            known.normalized == normalized
+                || unit.len() > 2 && known.text.eq_ignore_ascii_case(unit)
+        })?;
+        Some(Conversion { source: known.unit, target: &known.quantity[system as usize] })
     }
 
     pub fn get_target_unit(self) -> &'static str {

@@ -1,5 +1,6 @@
 //! The parts of a question about readings: its period, its fields and units, and its statistics.
 
+mod accumulator;
 mod aggregation;
 mod common_names;
 mod conversion;

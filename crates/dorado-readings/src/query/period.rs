@@ -5,7 +5,7 @@ use std::time::Duration;
 use dorado_client::format_reading_key;
 use jiff::{RoundMode, Timestamp, TimestampRound, Unit};
 
-use crate::key::MIN_UNIX_SECOND;
+use crate::key::MIN_TIME;
 
 /// How far a period up to now reaches past the current time, as a station's clock may be ahead.
 pub const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
@@ -42,7 +42,7 @@ impl Period {
         let period = match (last, since) {
             (Some(_), Some(_)) => return Err(InvalidPeriod::TwoStarts),
             (Some(duration), None) => Period {
-                since: now.checked_sub(duration).ok().filter(|t| t.as_second() >= MIN_UNIX_SECOND),
+                since: now.checked_sub(duration).ok().filter(|time| *time >= MIN_TIME),
                 until: until.or(Some(now + MAX_CLOCK_SKEW)),
             },
             (None, since) => Period { since, until },

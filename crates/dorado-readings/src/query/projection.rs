@@ -1,6 +1,6 @@
 //! Selects the fields of a reading, and gives them common names and units.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use super::{UnitSystem, common_names::find_common_name, conversion::Conversion, round_result};
 use crate::{Field, Label, Reading, Value, find_unit_in_name};
@@ -23,16 +23,22 @@ struct FieldRule {
     conversion: Option<Conversion>,
 }
 
-impl Projection {
+/// Applies a [`Projection`] to a sequence of readings.
+pub struct Projector {
+    /// In lower case.
+    field_names: HashSet<String>,
+    units: Option<UnitSystem>,
+    rules: HashMap<String, Option<FieldRule>>,
+}
+
+impl Projector {
     /// Returns `None` if fields with `label` are not selected.
     fn create_rule(&self, label: &Label) -> Option<FieldRule> {
         let name = label.get_name();
         let common_name = find_common_name(name);
-        let is_named = |selected: &String| {
-            let mut names = [name].into_iter().chain(common_name.as_deref());
-            names.any(|name| name.eq_ignore_ascii_case(selected))
-        };
-        if !self.field_names.is_empty() && !self.field_names.iter().any(is_named) {
+        let mut names = [name].into_iter().chain(common_name.as_deref());
+        let is_selected = |name: &str| self.field_names.contains(&name.to_ascii_lowercase());
+        if !self.field_names.is_empty() && !names.any(is_selected) {
             return None;
         }
         let Some(system) = self.units else {
@@ -47,18 +53,15 @@ impl Projection {
             conversion: conversion.filter(|conversion| !conversion.is_identity()),
         })
     }
-}
 
-/// Applies a [`Projection`] to a sequence of readings.
-pub struct Projector {
-    projection: Projection,
-    rules: HashMap<String, Option<FieldRule>>,
-}
-
-impl Projector {
     /// Returns a projector that has seen no label yet.
-    pub fn new(projection: Projection) -> Projector {
-        Projector { projection, rules: HashMap::new() }
+    pub fn new(projection: &Projection) -> Projector {
+        let field_names = projection.field_names.iter().map(|name| name.to_ascii_lowercase());
+        Projector {
+            field_names: field_names.collect(),
+            units: projection.units,
+            rules: HashMap::new(),
+        }
     }
 
     /// Returns the selected fields of `reading`. A field stays as it is stored if its new label is
@@ -70,7 +73,7 @@ impl Projector {
         let stored_fields = reading.get_fields();
         for Field { label, .. } in stored_fields {
             if !self.rules.contains_key(label.as_str()) {
-                self.rules.insert(label.to_string(), self.projection.create_rule(label));
+                self.rules.insert(label.to_string(), self.create_rule(label));
             }
         }
         // Each result with the stored field that it comes from.
@@ -94,7 +97,11 @@ impl Projector {
             }
         }
         fields.extend(displaced_fields);
-        Reading::new(fields).expect("a rule maps each label that it produces to itself")
+        // A field that stays as it is stored may have the new label of another one.
+        Reading::new(fields).unwrap_or_else(|_| {
+            let is_selected = |field: &&Field| self.rules[field.label.as_str()].is_some();
+            Reading { fields: stored_fields.iter().filter(is_selected).map(borrow_field).collect() }
+        })
     }
 }
 

@@ -1,13 +1,12 @@
 //! The streaming format of Arrow IPC, with the columns of a Parquet export. Each block is a record batch.
 
-use std::io::{Read, Seek, Write};
+use std::io::{Read, Write};
 
-use anyhow::Context;
 use polars_arrow_format::ipc::{self, planus::Builder};
-use tempfile::SpooledTempFile;
 
 use super::{
-    BlockWriter, MAX_MEMORY_SPOOL_BYTES, Row,
+    BlockWriter, Resources, Row,
+    resources::Spool,
     typed_columns::{BlockBuilder, ColumnBuilder, ColumnType, Schema, SchemaBuilder, TypedField},
 };
 use crate::attributes::ATTRIBUTES_KEY;
@@ -33,20 +32,18 @@ pub struct Batch {
 }
 
 pub struct ArrowWriter {
-    spool: SpooledTempFile,
+    spool: Spool,
     schema: SchemaBuilder,
     batches: Vec<Batch>,
 }
 
-impl ArrowWriter {
-    pub fn new() -> ArrowWriter {
-        let spool = SpooledTempFile::new(MAX_MEMORY_SPOOL_BYTES);
-        ArrowWriter { spool, schema: SchemaBuilder::default(), batches: Vec::new() }
-    }
-}
-
 impl BlockWriter for ArrowWriter {
     type Block = Batch;
+
+    fn new(resources: Resources) -> ArrowWriter {
+        let spool = resources.create_spool();
+        ArrowWriter { spool, schema: SchemaBuilder::default(), batches: Vec::new() }
+    }
 
     fn encode_block<'a>(mut rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<Batch> {
         let mut block = BlockBuilder::new();
@@ -61,16 +58,16 @@ impl BlockWriter for ArrowWriter {
         self.schema.add_fields(&batch.fields)?;
         for array in &mut batch.arrays {
             let bytes = std::mem::take(&mut array.bytes);
-            self.spool.write_all(&bytes).context("cannot write a temporary file in TMPDIR")?;
+            self.spool.append_bytes(&bytes)?;
         }
         self.batches.push(batch);
         Ok(())
     }
 
-    fn finish(mut self, output: &mut (dyn Write + Send)) -> anyhow::Result<()> {
+    fn finish(self, output: &mut (dyn Write + Send)) -> anyhow::Result<()> {
         let schema = self.schema.finish();
         write_message(output, describe_schema(&schema)?, &[])?;
-        self.spool.rewind()?;
+        let mut spool = self.spool.into_reader()?;
         for Batch { row_count, arrays, fields } in self.batches {
             let mut arrays = arrays.into_iter();
             let (mut nodes, mut buffers, mut body) = (Vec::new(), Vec::new(), Vec::new());
@@ -84,7 +81,7 @@ impl BlockWriter for ArrowWriter {
                 }
                 if is_present {
                     body.resize(end, 0);
-                    self.spool.read_exact(&mut body[start..])?;
+                    spool.read_exact(&mut body[start..])?;
                 } else {
                     body.extend(array.bytes);
                 }
@@ -105,9 +102,8 @@ impl BlockWriter for ArrowWriter {
     }
 }
 
-fn encode_array(mut column: ColumnBuilder, row_count: usize) -> Array {
-    column.levels.resize(row_count, 0);
-    let validity: Vec<_> = column.levels.iter().map(|level| *level == 1).collect();
+fn encode_array(column: ColumnBuilder, row_count: usize) -> Array {
+    let validity: Vec<bool> = column.list_validity(row_count);
     let mut buffers = vec![pack_bits(&validity)];
     match column.column_type {
         ColumnType::Number => buffers.push(

@@ -1,14 +1,10 @@
 //! The columns of a block or of a table.
 
 use anyhow::ensure;
-use dorado_readings::Label;
-
-use crate::MAX_COLUMN_COUNT;
-
-/// The error of a table whose rows have more different fields than it can have columns.
-#[derive(Debug, thiserror::Error)]
-#[error("readings have more than {MAX_COLUMN_COUNT} different fields: use --format jsonl")]
-pub struct TooManyColumns;
+use dorado_readings::{
+    Label,
+    limits::{MAX_COLUMN_COUNT, TooManyColumns},
+};
 
 /// A value for each label, sorted by label.
 pub struct Columns<T> {

@@ -3,11 +3,14 @@
 //! A table's columns are known only after its last row. So while the scan runs, worker threads
 //! encode blocks of rows, each with the columns that it has, into a temporary file. At the end a
 //! block that has all the columns is copied as it is, and only the others are encoded again.
+//!
+//! A reading for whose fields the [`ColumnQuota`] has no room is written to `$text`.
 
 mod arrow;
 mod columns;
 mod json;
 mod parquet;
+mod resources;
 mod row;
 mod text;
 mod typed_columns;
@@ -16,22 +19,29 @@ mod workers;
 use std::io::Write;
 
 use bytes::Bytes;
-use dorado_readings::Decoder;
+use dorado_readings::{
+    Decoder, Field, Value, decode_reading_key,
+    limits::{ColumnQuota, TooManyColumns},
+};
 
 use self::{
     arrow::ArrowWriter,
+    columns::Columns,
     json::JsonLinesWriter,
     parquet::ParquetWriter,
+    resources::LimitedWriter,
     row::Row,
     text::{Aligned, Csv, TextWriter},
+    typed_columns::ColumnType,
     workers::Workers,
 };
-pub use self::{columns::TooManyColumns, text::escape_for_terminal};
+pub use self::{
+    json::append_json_rows, resources::Resources, row::encode_other_value,
+    text::escape_for_terminal,
+};
 
-/// A block ends with the record that reaches this length, whatever its number of rows.
-const MAX_BLOCK_BYTES: usize = 16 << 20;
-/// A table of up to this length needs no temporary file.
-const MAX_MEMORY_SPOOL_BYTES: usize = 4 << 20;
+/// A key and its value.
+type Record = (String, Bytes);
 
 /// The format of an export.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,8 +54,6 @@ pub enum ExportFormat {
     Csv,
     /// Parquet with Snappy compression.
     Parquet,
-    /// The same with each value in one column, as it is stored. The readings may have any number of fields.
-    UndecodedParquet,
     /// The streaming format of Arrow IPC.
     Arrow,
 }
@@ -80,33 +88,68 @@ pub fn create_exporter<'a>(
     format: ExportFormat,
     output: &'a mut (dyn Write + Send),
 ) -> Box<dyn Exporter + 'a> {
+    create_limited_exporter(format, Resources::Unlimited, output)
+}
+
+/// Starts an export that uses only `resources`.
+pub fn create_limited_exporter<'a>(
+    format: ExportFormat,
+    resources: Resources,
+    output: &'a mut (dyn Write + Send),
+) -> Box<dyn Exporter + 'a> {
     match format {
-        ExportFormat::Table => Pipeline::start(TextWriter::<Aligned>::new(), output),
-        ExportFormat::JsonLines => Pipeline::start(JsonLinesWriter, output),
-        ExportFormat::Csv => Pipeline::start(TextWriter::<Csv>::new(), output),
-        ExportFormat::Arrow => Pipeline::start(ArrowWriter::new(), output),
-        ExportFormat::Parquet => Pipeline::start(ParquetWriter::<true>::new(), output),
-        ExportFormat::UndecodedParquet => Pipeline::start(ParquetWriter::<false>::new(), output),
+        ExportFormat::Table => Pipeline::<TextWriter<Aligned>>::start(resources, output),
+        ExportFormat::JsonLines => Pipeline::<JsonLinesWriter>::start(resources, output),
+        ExportFormat::Csv => Pipeline::<TextWriter<Csv>>::start(resources, output),
+        ExportFormat::Arrow => Pipeline::<ArrowWriter>::start(resources, output),
+        ExportFormat::Parquet => Pipeline::<ParquetWriter>::start(resources, output),
     }
 }
 
 /// Returns one line of JSON for each of `records`, which are keys and values.
 pub fn encode_json_lines(records: &[(String, Bytes)]) -> Vec<u8> {
-    let (text, _) =
-        encode_records::<JsonLinesWriter>(records).expect("a row serializes into a Vec");
-    text
+    encode_records::<JsonLinesWriter>(records, &[]).expect("a row serializes into a Vec").block
 }
 
+struct EncodedBlock<B> {
+    block: B,
+    other_values: OtherValues,
+    /// One field of each column of its readings.
+    samples: Columns<[Option<Value<'static>>; 3]>,
+}
+
+/// The records whose indexes are in the sorted `refused_indexes` get no columns.
 fn encode_records<W: BlockWriter>(
-    records: &[(String, Bytes)],
-) -> anyhow::Result<(W::Block, OtherValues)> {
-    let mut decoder = Decoder::default();
-    let mut other_values = OtherValues::default();
-    let rows = records.iter().map(|(key, value)| match W::DECODES_READINGS {
-        true => Row::decode(key, value, &mut decoder, &mut other_values, W::KEEPS_DIGITS),
-        false => Row::from_stored(key, value),
+    records: &[Record],
+    refused_indexes: &[usize],
+) -> anyhow::Result<EncodedBlock<W::Block>> {
+    let (mut decoder, mut other_values) = (Decoder::default(), OtherValues::default());
+    let (mut samples, mut error) = (Columns::default(), None);
+    let rows = records.iter().enumerate().map_while(|(index, (key, value))| {
+        let row = match refused_indexes.binary_search(&index) {
+            Ok(_) => Row::from_stored(key, value, TooManyColumns, &mut other_values),
+            Err(_) => Row::decode(key, value, &mut decoder, &mut other_values, W::KEEPS_DIGITS),
+        };
+        error = W::HAS_COLUMNS.then(|| add_samples(&mut samples, &row).err()).flatten();
+        error.is_none().then_some(row)
     });
-    Ok((W::encode_block(rows)?, other_values))
+    let block = W::encode_block(rows)?;
+    error.map_or(Ok(EncodedBlock { block, other_values, samples }), Err)
+}
+
+fn add_samples(
+    samples: &mut Columns<[Option<Value<'static>>; 3]>,
+    row: &Row,
+) -> anyhow::Result<()> {
+    let mut cursor = 0;
+    for Field { label, value } in row.fields.get_fields() {
+        if !label.as_str().starts_with('$') {
+            let values = samples.get_or_insert(label, &mut cursor, Default::default)?;
+            values[ColumnType::from_value(value) as usize]
+                .get_or_insert_with(|| value.clone().into_owned());
+        }
+    }
+    Ok(())
 }
 
 /// The steps of one format.
@@ -114,10 +157,14 @@ trait BlockWriter {
     type Block: Send + 'static;
     /// By default few enough that a block stays in the cache, and a short scan uses several threads.
     const BLOCK_ROW_COUNT: usize = 1024;
+    /// A block also ends with the record that reaches this length.
+    const BLOCK_BYTES: usize = 1 << 20;
     /// True if a number is written as it is stored, and cannot be taken for text.
     const KEEPS_DIGITS: bool = false;
-    /// False if the fields of a reading get no columns.
-    const DECODES_READINGS: bool = true;
+    /// False if each row names its own fields.
+    const HAS_COLUMNS: bool = true;
+
+    fn new(resources: Resources) -> Self;
 
     /// Runs on a worker thread.
     fn encode_block<'a>(rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<Self::Block>;
@@ -128,31 +175,73 @@ trait BlockWriter {
     fn finish(self, output: &mut (dyn Write + Send)) -> anyhow::Result<()>;
 }
 
+/// The records of a block, and their encoding with a column for every field.
+type JobResult<B> = (Vec<Record>, anyhow::Result<EncodedBlock<B>>);
+
 struct Pipeline<'a, W: BlockWriter> {
     writer: W,
-    output: &'a mut (dyn Write + Send),
-    records: Vec<(String, Bytes)>,
+    output: LimitedWriter<&'a mut (dyn Write + Send)>,
+    records: Vec<Record>,
     record_bytes: usize,
-    workers: Workers<anyhow::Result<(W::Block, OtherValues)>>,
+    workers: Workers<JobResult<W::Block>>,
+    quota: ColumnQuota,
     other_values: OtherValues,
 }
 
 impl<'a, W: BlockWriter + 'a> Pipeline<'a, W> {
-    fn start(writer: W, output: &'a mut (dyn Write + Send)) -> Box<dyn Exporter + 'a> {
-        let (records, workers, other_values) = Default::default();
-        Box::new(Pipeline { writer, output, records, record_bytes: 0, workers, other_values })
+    fn start(resources: Resources, output: &'a mut (dyn Write + Send)) -> Box<dyn Exporter + 'a> {
+        let (writer, output) = (W::new(resources), resources.limit_writer(output));
+        let workers = Workers::new(resources.get_thread_count());
+        let (records, record_bytes, quota, other_values) = Default::default();
+        Box::new(Pipeline { writer, output, records, record_bytes, workers, quota, other_values })
     }
 
     fn submit_block(&mut self) -> anyhow::Result<()> {
         let records = std::mem::take(&mut self.records);
         self.record_bytes = 0;
-        let oldest = self.workers.submit_job(move || encode_records::<W>(&records));
-        oldest.map_or(Ok(()), |result| self.add_block(result?))
+        let oldest = self.workers.submit_job(move || {
+            let encoded = encode_records::<W>(&records, &[]);
+            (records, encoded)
+        })?;
+        oldest.map_or(Ok(()), |result| self.add_block(result))
     }
 
-    fn add_block(&mut self, (block, other_values): (W::Block, OtherValues)) -> anyhow::Result<()> {
+    fn add_block(&mut self, (records, mut encoded): JobResult<W::Block>) -> anyhow::Result<()> {
+        if !encoded.as_ref().is_ok_and(|encoded| self.has_columns(encoded)) {
+            let refused_indexes = self.add_columns(&records);
+            if !refused_indexes.is_empty() {
+                drop(encoded);
+                encoded = encode_records::<W>(&records, &refused_indexes);
+            }
+        }
+        drop(records);
+        let EncodedBlock { block, other_values, .. } = encoded?;
         self.other_values.add_values(other_values);
-        self.writer.add_block(block, self.output)
+        self.writer.add_block(block, &mut self.output)
+    }
+
+    fn has_columns(&self, encoded: &EncodedBlock<W::Block>) -> bool {
+        encoded.samples.entries.iter().all(|(label, values)| {
+            values.iter().flatten().all(|value| {
+                self.quota
+                    .has_column(&Field { label: label.as_borrowed(), value: value.as_borrowed() })
+            })
+        })
+    }
+
+    /// Returns the indexes of the readings for which the table has no room.
+    fn add_columns(&mut self, records: &[Record]) -> Vec<usize> {
+        let mut decoder = Decoder::default();
+        let mut refused_indexes = Vec::new();
+        for (index, (key, value)) in records.iter().enumerate() {
+            if let Some((station, _)) = decode_reading_key(key)
+                && let Ok((reading, _)) = decoder.decode_reading(value)
+                && self.quota.add_columns(station, &reading).is_err()
+            {
+                refused_indexes.push(index);
+            }
+        }
+        refused_indexes
     }
 }
 
@@ -160,7 +249,7 @@ impl<'a, W: BlockWriter + 'a> Exporter for Pipeline<'a, W> {
     fn add_record(&mut self, key: String, value: Bytes) -> anyhow::Result<()> {
         self.record_bytes += key.len() + value.len();
         self.records.push((key, value));
-        if self.records.len() >= W::BLOCK_ROW_COUNT || self.record_bytes >= MAX_BLOCK_BYTES {
+        if self.records.len() >= W::BLOCK_ROW_COUNT || self.record_bytes >= W::BLOCK_BYTES {
             self.submit_block()?;
         }
         Ok(())
@@ -171,9 +260,9 @@ impl<'a, W: BlockWriter + 'a> Exporter for Pipeline<'a, W> {
             self.submit_block()?;
         }
         while let Some(result) = self.workers.join_oldest() {
-            self.add_block(result?)?;
+            self.add_block(result)?;
         }
-        self.writer.finish(self.output)?;
+        self.writer.finish(&mut self.output)?;
         self.output.flush()?;
         Ok(self.other_values)
     }

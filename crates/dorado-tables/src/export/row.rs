@@ -1,9 +1,10 @@
 //! One record of a scan as a row of a table.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, fmt::Display};
 
 use dorado_readings::{
-    Decoder, Field, Label, Reading, Value, split_reading_key, split_registry_key,
+    Decoder, Field, Label, Reading, Value, decode_reading_key, limits::MAX_READING_BYTES,
+    split_registry_key,
 };
 use jiff::Timestamp;
 
@@ -28,13 +29,31 @@ pub struct ReadingKey<'a> {
 
 impl ReadingKey<'_> {
     fn parse(key: &str) -> Option<ReadingKey<'_>> {
-        let (station, time) = split_reading_key(key)?;
+        let (station, time) = decode_reading_key(key)?;
         Some(ReadingKey { station, time, time_text: &key[station.len() + 1..] })
     }
 }
 
 fn create_field<'a>(name: &'static str, text: Cow<'a, str>) -> Field<'a> {
     Field { label: Label::from_reserved(name), value: Value::Text(text) }
+}
+
+/// Returns the name of the column of a value that is not a reading, and its cell. Escapes can make
+/// text six times as long, so a value beyond the length of a reading is in the shorter form.
+pub fn encode_other_value(value: &[u8]) -> (&'static str, Cow<'_, str>) {
+    let count_escape_bytes = |byte: &u8| match byte {
+        b'"' | b'\\' | b'\n' | b'\r' | b'\t' => 1,
+        ..0x20 => 5,
+        _ => 0,
+    };
+    let is_compact = |_: &&str| {
+        value.len() <= MAX_READING_BYTES
+            || value.iter().map(count_escape_bytes).sum::<usize>() <= value.len() / 3
+    };
+    match str::from_utf8(value).ok().filter(is_compact) {
+        Some(text) => ("$text", text.into()),
+        None => ("$base64", base64_simd::STANDARD.encode_to_string(value).into()),
+    }
 }
 
 impl<'a> Row<'a> {
@@ -61,21 +80,24 @@ impl<'a> Row<'a> {
             Some(Err(error)) => error.to_string(),
             None => "key is not a station and a time".to_owned(),
         };
+        Row::from_stored(key, value, cause, other_values)
+    }
+
+    /// Returns the row that has `value` under a reserved label, and counts it in `other_values`.
+    pub fn from_stored(
+        key: &'a str,
+        value: &'a [u8],
+        cause: impl Display,
+        other_values: &mut OtherValues,
+    ) -> Row<'a> {
         // Every backup has the registry, so it is no reason for a warning.
         if split_registry_key(key.as_bytes()).is_none() {
             other_values.count += 1;
-            other_values.first.get_or_insert_with(|| (key.to_owned(), cause));
+            other_values.first.get_or_insert_with(|| (key.to_owned(), cause.to_string()));
         }
-        Row::from_stored(key, value)
-    }
-
-    /// Returns the row that has `value` under a reserved label.
-    pub fn from_stored(key: &'a str, value: &'a [u8]) -> Row<'a> {
         let reading_key = ReadingKey::parse(key);
-        let mut fields = vec![match str::from_utf8(value) {
-            Ok(text) => create_field("$text", text.into()),
-            Err(_) => create_field("$base64", base64_simd::STANDARD.encode_to_string(value).into()),
-        }];
+        let (name, text) = encode_other_value(value);
+        let mut fields = vec![create_field(name, text)];
         fields.extend(reading_key.is_none().then(|| create_field("$key", key.into())));
         Row {
             key: reading_key,

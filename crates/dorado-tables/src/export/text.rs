@@ -2,18 +2,16 @@
 
 use std::{
     borrow::Cow,
-    collections::HashSet,
-    io::{Read, Seek, Write},
+    collections::{HashMap, HashSet},
+    io::{Read, Write},
     marker::PhantomData,
     sync::Arc,
 };
 
-use anyhow::Context;
 use dorado_readings::Value;
-use tempfile::SpooledTempFile;
 use unicode_width::UnicodeWidthStr;
 
-use super::{BlockWriter, MAX_MEMORY_SPOOL_BYTES, Row, columns::Columns, workers::Workers};
+use super::{BlockWriter, Resources, Row, columns::Columns, resources::Spool, workers::Workers};
 use crate::{
     formula::needs_apostrophe,
     import::SentinelStatistics,
@@ -99,23 +97,30 @@ pub struct Widths {
 /// The labels of the columns that have a value without quotes that [needs a mark](needs_literal_mark).
 type LiteralLabels = HashSet<String>;
 
-/// Returns false for a column whose only marked values are numbers such as 999.9 among similar ones.
-/// So the header of an ordinary export has no quotes.
-fn may_be_misread(label: &str, rows: &[Row]) -> bool {
-    let mut statistics = SentinelStatistics::default();
-    let fields = rows.iter().flat_map(|row| row.fields.get_fields());
-    for field in fields.filter(|field| field.label.as_str() == label) {
+/// Returns those of `labels` that may be misread. That excludes a column whose only marked values are
+/// numbers such as 999.9 among similar ones, so the header of an ordinary export has no quotes.
+fn select_misreadable(labels: LiteralLabels, rows: &[Row]) -> LiteralLabels {
+    if labels.is_empty() {
+        return labels;
+    }
+    let create_column = |label| (label, (false, SentinelStatistics::default()));
+    let mut columns: HashMap<String, _> = labels.into_iter().map(create_column).collect();
+    for field in rows.iter().flat_map(|row| row.fields.get_fields()) {
+        let Some((is_ambiguous, statistics)) = columns.get_mut(field.label.as_str()) else {
+            continue;
+        };
         match &field.value {
             Value::Number(number) => statistics.add_number(0, number.to_f64(), None),
-            value if has_other_meaning(value) => return true,
-            _ => {}
+            value => *is_ambiguous |= has_other_meaning(value),
         }
     }
-    statistics.may_have_outlier()
+    columns.retain(|_, (is_ambiguous, statistics)| *is_ambiguous || statistics.may_have_outlier());
+    columns.into_keys().collect()
 }
 
 pub struct TextWriter<S> {
-    spool: SpooledTempFile,
+    spool: Spool,
+    thread_count: usize,
     widths: Widths,
     literal_labels: LiteralLabels,
     /// The length of each block in the spool, and its columns. Equal neighbours share them.
@@ -123,16 +128,14 @@ pub struct TextWriter<S> {
     style: PhantomData<S>,
 }
 
-impl<S> TextWriter<S> {
-    pub fn new() -> Self {
-        let spool = SpooledTempFile::new(MAX_MEMORY_SPOOL_BYTES);
-        let (widths, literal_labels, blocks) = Default::default();
-        TextWriter { spool, widths, literal_labels, blocks, style: PhantomData }
-    }
-}
-
 impl<S: TextStyle> BlockWriter for TextWriter<S> {
     type Block = (Vec<u8>, Widths, LiteralLabels);
+
+    fn new(resources: Resources) -> Self {
+        let (spool, thread_count) = (resources.create_spool(), resources.get_thread_count());
+        let (widths, literal_labels, blocks) = Default::default();
+        TextWriter { spool, thread_count, widths, literal_labels, blocks, style: PhantomData }
+    }
 
     fn encode_block<'a>(rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<Self::Block> {
         let (rows, mut widths): (Vec<Row>, _) = (rows.collect(), Widths::default());
@@ -178,14 +181,13 @@ impl<S: TextStyle> BlockWriter for TextWriter<S> {
             text.pop();
             text.push(b'\n');
         }
-        literal_labels.retain(|label| may_be_misread(label, &rows));
-        Ok((text, widths, literal_labels))
+        Ok((text, widths, select_misreadable(literal_labels, &rows)))
     }
 
     fn add_block(&mut self, block: Self::Block, _: &mut dyn Write) -> anyhow::Result<()> {
         let (text, widths, literal_labels) = block;
         self.literal_labels.extend(literal_labels);
-        self.spool.write_all(&text).context("cannot write a temporary file in TMPDIR")?;
+        self.spool.append_bytes(&text)?;
         self.widths.key = [0, 1].map(|index| self.widths.key[index].max(widths.key[index]));
         let (mut cursor, mut labels) = (0, Vec::new());
         for (label, width) in widths.fields.entries {
@@ -198,7 +200,7 @@ impl<S: TextStyle> BlockWriter for TextWriter<S> {
         Ok(())
     }
 
-    fn finish(mut self, output: &mut (dyn Write + Send)) -> anyhow::Result<()> {
+    fn finish(self, output: &mut (dyn Write + Send)) -> anyhow::Result<()> {
         let fields = &self.widths.fields.entries;
         let labels = || fields.iter().map(|(label, _)| label.as_str());
         let mut widths: Vec<usize> =
@@ -212,18 +214,18 @@ impl<S: TextStyle> BlockWriter for TextWriter<S> {
         header.push(b'\n');
         let widths: Arc<[usize]> = widths.into();
         output.write_all(&widen_block::<S>(header, &vec![true; widths.len()], &widths))?;
-        self.spool.rewind()?;
-        let mut workers = Workers::default();
+        let mut spool = self.spool.into_reader()?;
+        let mut workers = Workers::new(self.thread_count);
         for (length, block_labels) in self.blocks {
             let mut text = vec![0; length];
-            self.spool.read_exact(&mut text)?;
+            spool.read_exact(&mut text)?;
             let has_label = labels().map(|label| {
                 block_labels.binary_search_by(|other| other.as_str().cmp(label)).is_ok()
             });
             let is_present: Vec<bool> = [true; 2].into_iter().chain(has_label).collect();
             let widths = widths.clone();
             if let Some(text) =
-                workers.submit_job(move || widen_block::<S>(text, &is_present, &widths))
+                workers.submit_job(move || widen_block::<S>(text, &is_present, &widths))?
             {
                 output.write_all(&text)?;
             }

@@ -40,8 +40,8 @@ impl ColumnType {
 /// The values of one column of a block. Only the vector of its type has any.
 pub struct ColumnBuilder {
     pub column_type: ColumnType,
-    /// For each row so far, 1 if it has a value, and 0 if it is null.
-    pub levels: Vec<i16>,
+    /// The rows that have a value. A flag for each row would make sparse columns long.
+    row_indexes: Vec<u16>,
     pub numbers: Vec<f64>,
     pub flags: Vec<bool>,
     pub texts: Vec<ByteArray>,
@@ -50,13 +50,19 @@ pub struct ColumnBuilder {
 
 impl ColumnBuilder {
     pub fn new(column_type: ColumnType) -> ColumnBuilder {
-        let (levels, numbers, flags, texts, times) = Default::default();
-        ColumnBuilder { column_type, levels, numbers, flags, texts, times }
+        let (row_indexes, numbers, flags, texts, times) = Default::default();
+        ColumnBuilder { column_type, row_indexes, numbers, flags, texts, times }
     }
 
     fn mark_present(&mut self, row_index: usize) {
-        self.levels.resize(row_index, 0);
-        self.levels.push(1);
+        self.row_indexes.push(row_index.try_into().expect("a block has at most 65,536 rows"));
+    }
+
+    /// Returns `T::from(true)` for each of `row_count` rows that has a value.
+    pub fn list_validity<T: Clone + From<bool>>(&self, row_count: usize) -> Vec<T> {
+        let mut validity = vec![T::from(false); row_count];
+        self.row_indexes.iter().for_each(|index| validity[usize::from(*index)] = true.into());
+        validity
     }
 
     pub fn add_time(&mut self, row_index: usize, time: Timestamp) {

@@ -15,7 +15,7 @@ use super::{
     quote_text,
     schema::ImportSchema,
     sentinels::{SentinelStatistics, describe_outliers},
-    source::{Cell, MAX_ROW_BYTES, RowSink},
+    source::{Cell, RowSink},
     time_reader::{PreviousTimes, TimeReader, is_time},
     values::ValueReader,
 };
@@ -208,12 +208,10 @@ impl<'a> Converter<'a> {
             };
             fields.push(Field { label, value });
         }
-        let value = Reading::new(fields)?.encode();
-        if value.len() > MAX_ROW_BYTES {
-            return Ok(Err(format!(
-                "reading has {} bytes, the limit is {MAX_ROW_BYTES}",
-                value.len()
-            )));
+        let reading = Reading::new(fields)?;
+        let value = reading.encode();
+        if let Err(error) = reading.check_limits(value.len()) {
+            return Ok(Err(error.to_string()));
         }
         Ok(Ok((key, value)))
     }

@@ -2,7 +2,10 @@
 
 use bytes::Bytes;
 use dorado_readings::create_reading_key;
-use dorado_tables::export::ExportFormat::{self, *};
+use dorado_tables::export::{
+    ExportFormat::{self, *},
+    Resources, create_limited_exporter,
+};
 use jiff::Timestamp;
 use parquet::{
     file::reader::{FileReader, SerializedFileReader},
@@ -120,4 +123,39 @@ a        2027-01-07T17:00:00.000Z                   {"$v":2}
 fn empty_scan_is_an_empty_table() {
     assert_eq!(export_text(Csv, &[""; 0]), "station,time\n");
     assert_eq!(import_bytes(export_records(Parquet, &[""; 0]).0, &Default::default()), Ok(vec![]));
+}
+
+fn create_wide_record(station: &str, second: i64, indexes: std::ops::Range<i64>) -> String {
+    let key = create_reading_key(station, Timestamp::from_second(second).unwrap()).unwrap();
+    let members: String = indexes.map(|index| format!(r#","f{index:05}":1"#)).collect();
+    format!(r#"{key} {{"$v":1{members}}}"#)
+}
+
+#[test]
+fn readings_without_room_for_columns_are_exported_and_restored() {
+    let mut records = vec![r#"a/0000-01-01T00:00:00.000Z {"$v":1,"x":1}"#.to_owned()];
+    // The first 2,048 fit, and span two blocks of text.
+    records.extend((0..2100).map(|index| create_wide_record("a", index, index..index + 1)));
+    records.push(create_wide_record("b", 0, 0..2049));
+    records.push(create_wide_record("c", 0, 3000..5043));
+    records.push(create_wide_record("d", 0, 6000..6001));
+    records.push(create_wide_record("e", 0, 0..2));
+    for format in [Csv, Parquet] {
+        let (file, other_count) = export_records(format, &records);
+        assert_eq!(other_count, 1 + 52 + 1 + 1);
+        assert!(import_bytes(file, &Default::default()).unwrap() == records, "{format:?}");
+    }
+}
+
+#[test]
+fn export_in_memory_fails_before_its_blocks_exceed_the_limit() {
+    let mut output = Vec::new();
+    let resources = Resources::InMemory { max_bytes: 1 << 20 };
+    let mut exporter = create_limited_exporter(Arrow, resources, &mut output);
+    let result = (0..1024).try_for_each(|second| {
+        let record = create_wide_record("a", second, 0..if second == 0 { 2000 } else { 1 });
+        let (key, value) = record.split_once(' ').unwrap();
+        exporter.add_record(key.into(), value.to_owned().into())
+    });
+    assert_eq!(result.unwrap_err().to_string(), "table has more than 1048576 bytes");
 }

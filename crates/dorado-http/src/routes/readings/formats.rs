@@ -9,8 +9,8 @@ use axum::{
 };
 use bytes::Bytes;
 use dorado_client::codec::StreamFormat;
-use dorado_node::{MemoryAccount, Record, ScanEvent, attach_guard};
-use dorado_tables::export::{ExportFormat, encode_json_lines};
+use dorado_node::{MemoryAccount, MemoryCharge, Record, ScanEvent, attach_guard};
+use dorado_tables::export::{ExportFormat, append_json_rows};
 use flate2::{Compression, write::GzEncoder};
 use futures::{
     StreamExt,
@@ -19,11 +19,15 @@ use futures::{
 
 use super::table::{collect_rows, encode_table};
 use crate::{
+    conversion::{JOB_BYTES, RecordSlice, SlicedEvent, convert_stream, slice_events},
     error::ApiError,
     request::{ApiRequest, ApiResult},
     routes::scan::{ColumnFormat, convert_summary, encode_events},
     uri::create_parameter_error,
 };
+
+/// The state of gzip, and one compressed chunk.
+const COMPRESSOR_BYTES: usize = (512 << 10) + JOB_BYTES;
 
 /// A format that has no room for a summary.
 #[derive(Clone, Copy)]
@@ -110,8 +114,16 @@ pub async fn create_response(
     events: BoxStream<'static, ScanEvent>,
 ) -> ApiResult {
     let is_compressed = is_accepted(headers, header::ACCEPT_ENCODING, "gzip");
+    let is_streamed = !matches!(format, Format::Table { .. });
+    let compressor_charge = match is_compressed && is_streamed {
+        true => Some(account.charge_bytes(COMPRESSOR_BYTES).await),
+        false => None,
+    };
     let stream_chunks = |chunks| {
-        let chunks = if is_compressed { compress_chunks(chunks) } else { chunks };
+        let chunks = match compressor_charge {
+            Some(charge) => compress_chunks(chunks, charge),
+            None => chunks,
+        };
         Body::from_stream(chunks.map(Ok::<_, Infallible>))
     };
     let body = match format {
@@ -147,47 +159,62 @@ fn encode_json(
     events: BoxStream<'static, ScanEvent>,
     keys_only: bool,
 ) -> BoxStream<'static, Bytes> {
-    let mut has_rows = false;
-    let chunks = events.map(move |event| match event {
-        ScanEvent::Records(records) => {
-            // The last value carries the memory charge of the records.
-            let last_value = records.last().map(|record| record.value.clone());
-            let rows: Vec<_> =
-                records.into_iter().map(|row| split_record(row, keys_only)).collect();
-            let mut chunk = Vec::new();
-            for line in encode_json_lines(&rows).split(|byte| *byte == b'\n').take(rows.len()) {
-                let separator = if std::mem::replace(&mut has_rows, true) { ",\n" } else { "\n" };
-                chunk.extend_from_slice(separator.as_bytes());
-                chunk.extend_from_slice(line);
+    let chunks = convert_stream(
+        slice_events(events, JOB_BYTES),
+        (keys_only, false),
+        SlicedEvent::get_byte_count,
+        |(keys_only, has_rows), event| match event {
+            SlicedEvent::Records(RecordSlice { records, byte_count, guard }) => {
+                let rows: Vec<_> =
+                    records.into_iter().map(|row| split_record(row, *keys_only)).collect();
+                let mut chunk = Vec::with_capacity(byte_count);
+                append_json_rows(&mut chunk, b",\n", &rows);
+                let comma_bytes = usize::from(!std::mem::replace(has_rows, true));
+                attach_guard(Bytes::from(chunk).slice(comma_bytes..), guard)
             }
-            attach_guard(chunk.into(), last_value)
-        }
-        ScanEvent::Summary(summary) => {
-            let summary = convert_summary(summary);
-            let object = serde_json::json!({
-                "complete": summary.complete,
-                "count": summary.count,
-                "missing": summary.missing,
-                "closed_losses": summary.closed_losses,
-                "expired_before": summary.expired_before,
-            });
-            let object = object.to_string();
-            format!("\n],{}\n", &object[1..]).into()
-        }
-    });
+            SlicedEvent::Summary(summary) => {
+                let summary = convert_summary(summary);
+                let object = serde_json::json!({
+                    "complete": summary.complete,
+                    "count": summary.count,
+                    "missing": summary.missing,
+                    "closed_losses": summary.closed_losses,
+                    "expired_before": summary.expired_before,
+                });
+                let object = object.to_string();
+                format!("\n],{}\n", &object[1..]).into()
+            }
+        },
+    );
     stream::iter([Bytes::from_static(b"{\"readings\":[")]).chain(chunks).boxed()
 }
 
-fn compress_chunks(chunks: BoxStream<'static, Bytes>) -> BoxStream<'static, Bytes> {
-    let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
-    let compress_chunk = move |chunk: Option<Bytes>| {
-        let result = match chunk {
-            Some(chunk) => encoder.write_all(&chunk),
-            None => encoder.try_finish(),
-        };
-        result.expect("writing to a Vec succeeds");
-        Bytes::from(std::mem::take(encoder.get_mut()))
-    };
-    let compressed = chunks.map(Some).chain(stream::iter([None])).map(compress_chunk);
+/// Each compressed chunk holds its input, and so that one's memory charge.
+fn compress_chunks(
+    chunks: BoxStream<'static, Bytes>,
+    charge: MemoryCharge,
+) -> BoxStream<'static, Bytes> {
+    let pieces = chunks.flat_map(|chunk| {
+        let offsets = (0..chunk.len()).step_by(JOB_BYTES);
+        stream::iter(
+            offsets
+                .map(move |offset| Some(chunk.slice(offset..chunk.len().min(offset + JOB_BYTES)))),
+        )
+    });
+    let state = (GzEncoder::new(Vec::new(), Compression::fast()), charge);
+    let measure = |piece: &Option<Bytes>| piece.as_ref().map_or(0, Bytes::len);
+    let compressed = convert_stream(
+        pieces.chain(stream::iter([None])),
+        state,
+        measure,
+        |(encoder, _), piece| {
+            let result = match &piece {
+                Some(piece) => encoder.write_all(piece),
+                None => encoder.try_finish(),
+            };
+            result.expect("writing to a Vec succeeds");
+            attach_guard(std::mem::take(encoder.get_mut()).into(), piece)
+        },
+    );
     compressed.filter(|chunk| std::future::ready(!chunk.is_empty())).boxed()
 }

@@ -6,24 +6,41 @@
 use std::{ops::Range, sync::Arc};
 
 use dorado_client::format_reading_key;
-use dorado_core::{Direction, KeyInterval, Version, WriteId};
+use dorado_core::{Direction, Key, KeyInterval, Version, WriteId};
 use dorado_node::{
     MemoryAccount, MissingInterval, Node, Record, ScanEvent, ScanRequest, ScanSummary, attach_guard,
 };
 use dorado_readings::{
-    Decoder,
+    Decoder, decode_reading_key,
     query::{Aggregation, Aggregator, Period, Projection, Projector},
-    split_reading_key,
 };
-use futures::StreamExt;
-use jiff::Timestamp;
+use futures::{StreamExt, stream::BoxStream};
+use jiff::{SignedDuration, Timestamp};
 use tokio::{sync::mpsc::Sender, time::timeout};
 
 use super::parameters::{Question, Rows};
+use crate::conversion::{JOB_BYTES, RecordSlice, run_conversion, split_page};
 
 /// The readings of one scan for statistics. Its rows wait in memory for its gaps, which only its
 /// summary names.
 const AGGREGATED_READING_COUNT: u64 = 10_000;
+/// A scan whose rows exceed this is repeated with a lower limit.
+const MAX_WAITING_ROW_BYTES: usize = 1 << 20;
+const MILLISECOND: SignedDuration = SignedDuration::from_millis(1);
+
+struct ReadingScan(BoxStream<'static, ScanEvent>);
+
+impl ReadingScan {
+    async fn read_event(&mut self) -> ScanEvent {
+        let mut event = self.0.next().await.expect("a scan ends with its summary");
+        if let ScanEvent::Records(records) = &mut event {
+            let last_value = records.last().map(|record| record.value.clone());
+            records.retain(|record| find_time(record).is_some());
+            attach_charge(records, last_value);
+        }
+        event
+    }
+}
 
 /// Reads one station, and sends its rows.
 pub struct StationReader<'a> {
@@ -51,28 +68,15 @@ impl StationReader<'_> {
         KeyInterval { start: start.into(), end: Some(end.into()) }
     }
 
-    /// Scans `interval`, and passes on the records whose keys are those of readings.
-    async fn scan_readings<F: Future<Output = ()>>(
+    /// Scans `interval`, and keeps the records whose keys are those of readings.
+    fn scan_readings(
         &self,
         interval: KeyInterval,
         direction: Direction,
         limit: Option<u64>,
-        mut handle_records: impl FnMut(Vec<Record>) -> F,
-    ) -> ScanSummary {
+    ) -> ReadingScan {
         let Question { keys_only, timeout, .. } = *self.question;
-        let mut events =
-            self.node.scan(ScanRequest { interval, direction, limit, keys_only, timeout });
-        loop {
-            match events.next().await.expect("a scan ends with its summary") {
-                ScanEvent::Records(mut records) => {
-                    let last_value = records.last().map(|record| record.value.clone());
-                    records.retain(|record| find_time(record).is_some());
-                    attach_charge(&mut records, last_value);
-                    handle_records(records).await;
-                }
-                ScanEvent::Summary(summary) => return summary,
-            }
-        }
+        ReadingScan(self.node.scan(ScanRequest { interval, direction, limit, keys_only, timeout }))
     }
 
     async fn send_records(&self, records: Vec<Record>) {
@@ -82,23 +86,44 @@ impl StationReader<'_> {
         }
     }
 
+    /// Converts one slice at a time, so that the copies fit in the station's memory.
+    async fn send_projection(&self, records: Vec<Record>) {
+        if self.question.projection == Projection::default() {
+            return self.send_records(records).await;
+        }
+        for slice in split_page(records, JOB_BYTES) {
+            let projector = Projector::new(&self.question.projection);
+            let records =
+                run_conversion(slice.byte_count, || project_records(slice, projector)).await;
+            self.send_records(records).await;
+        }
+    }
+
     async fn send_readings(&self, interval: KeyInterval) -> ScanSummary {
-        let send = |records| self.send_records(project_records(records, &self.question.projection));
-        self.scan_readings(interval, Direction::Forward, None, send).await
+        let mut scan = self.scan_readings(interval, Direction::Forward, None);
+        loop {
+            match scan.read_event().await {
+                ScanEvent::Records(records) => self.send_projection(records).await,
+                ScanEvent::Summary(summary) => return summary,
+            }
+        }
     }
 
     async fn send_latest_reading(&self, mut interval: KeyInterval) -> ScanSummary {
         let mut limit = 1;
         let mut closed_losses = Vec::new();
         loop {
-            let mut latest = None;
-            let keep_first = |records: Vec<Record>| {
-                latest = latest.take().or(records.into_iter().next());
-                std::future::ready(())
+            let mut latest: Option<Record> = None;
+            let mut scan = self.scan_readings(interval.clone(), Direction::Reverse, Some(limit));
+            let mut summary = loop {
+                match scan.read_event().await {
+                    ScanEvent::Records(records) if latest.is_none() => {
+                        latest = records.into_iter().next();
+                    }
+                    ScanEvent::Records(_) => {}
+                    ScanEvent::Summary(summary) => break summary,
+                }
             };
-            let mut summary = self
-                .scan_readings(interval.clone(), Direction::Reverse, Some(limit), keep_first)
-                .await;
             closed_losses.append(&mut summary.closed_losses);
             if let Some(latest) = &latest {
                 summary.missing.retain(|gap| gap.interval.ends_after(&latest.key));
@@ -107,10 +132,7 @@ impl StationReader<'_> {
             }
             match (latest, summary.next_key.take()) {
                 _ if !summary.missing.is_empty() => {}
-                (Some(latest), _) => {
-                    self.send_records(project_records(vec![latest], &self.question.projection))
-                        .await;
-                }
+                (Some(latest), _) => self.send_projection(vec![latest]).await,
                 // The last keys were not those of readings.
                 (None, Some(next_end)) => {
                     interval.end = Some(next_end);
@@ -128,26 +150,22 @@ impl StationReader<'_> {
         mut interval: KeyInterval,
         aggregation: &Aggregation,
     ) -> ScanSummary {
-        let mut projector = Projector::new(self.question.projection.clone());
         let mut aggregator = Aggregator::new(aggregation.clone());
         let mut total = ScanSummary::default();
-        let selected = interval.clone();
+        let (selected, mut limit) = (interval.clone(), AGGREGATED_READING_COUNT);
         loop {
-            let add_records = |records: Vec<Record>| {
-                let mut decoder = Decoder::default();
-                for record in &records {
-                    if let Some(time) = find_time(record)
-                        && let Ok((reading, _)) = decoder.decode_reading(&record.value)
-                    {
-                        aggregator.add_reading(time, &projector.project_reading(&reading));
+            let summary;
+            (aggregator, summary) =
+                match self.aggregate_scan(aggregator.clone(), interval.clone(), limit).await {
+                    Ok(result) => result,
+                    Err(fitting_count) => {
+                        limit = (fitting_count / 2).max(1);
+                        continue;
                     }
-                }
-                // Other requests run between the pages.
-                tokio::task::yield_now()
-            };
-            let limit = Some(AGGREGATED_READING_COUNT);
-            let summary =
-                self.scan_readings(interval.clone(), Direction::Forward, limit, add_records).await;
+                };
+            if aggregator.get_row_bytes() < MAX_WAITING_ROW_BYTES / 3 {
+                limit = AGGREGATED_READING_COUNT.min(2 * limit);
+            }
             total.missing.extend(summary.missing);
             total.closed_losses.extend(summary.closed_losses);
             total.expired_before_s = total.expired_before_s.max(summary.expired_before_s);
@@ -160,6 +178,32 @@ impl StationReader<'_> {
         }
     }
 
+    /// Adds up to `limit` readings. If their rows do not fit in memory, the error is the number of
+    /// readings that do, which is less than `limit`.
+    async fn aggregate_scan(
+        &self,
+        mut aggregator: Aggregator,
+        interval: KeyInterval,
+        limit: u64,
+    ) -> Result<(Aggregator, ScanSummary), u64> {
+        let mut scan = self.scan_readings(interval, Direction::Forward, Some(limit));
+        let mut reading_count = 0;
+        loop {
+            let records = match scan.read_event().await {
+                ScanEvent::Records(records) => records,
+                ScanEvent::Summary(summary) => return Ok((aggregator, summary)),
+            };
+            for slice in split_page(records, JOB_BYTES) {
+                let projector = Projector::new(&self.question.projection);
+                let (byte_count, record_count) = (slice.byte_count, slice.records.len() as u64);
+                let add_records = move || aggregate_records(slice, projector, aggregator);
+                aggregator = (run_conversion(byte_count, add_records).await)
+                    .map_err(|added_count| reading_count + added_count)?;
+                reading_count += record_count;
+            }
+        }
+    }
+
     /// Sends the `rows` that no gap of `summary` affects. Without memory for them, `selected` is a gap.
     async fn send_buckets(
         &self,
@@ -169,12 +213,11 @@ impl StationReader<'_> {
     ) {
         let (mut records, mut byte_count) = (Vec::new(), 0);
         for (bucket, value) in rows {
-            let keys =
-                self.find_interval(Period { since: Some(bucket.start), until: Some(bucket.end) });
+            let keys = find_bucket_keys(self.station, &bucket);
             if !summary.missing.iter().any(|gap| gap.interval.overlaps(&keys)) {
                 byte_count += size_of::<Record>() + keys.start.len() + value.capacity();
                 records.push(Record {
-                    key: format_reading_key(self.station, bucket.start).into(),
+                    key: keys.start,
                     version: Version { counter: 0, write_id: WriteId(0) },
                     value_length: value.len() as u32,
                     value: value.into(),
@@ -194,17 +237,41 @@ impl StationReader<'_> {
     }
 }
 
+/// Ends with the last key of `bucket`. A gap may start between that and the first key of the next
+/// bucket, because ranges split at prefixes such as `8812/2027-01-07`.
+fn find_bucket_keys(station: &str, bucket: &Range<Timestamp>) -> KeyInterval {
+    let [first_key, last_key] = [bucket.start, bucket.end - MILLISECOND]
+        .map(|time| Key::from(format_reading_key(station, time)));
+    KeyInterval { start: first_key, end: Some(last_key.get_successor()) }
+}
+
 fn find_time(record: &Record) -> Option<Timestamp> {
-    Some(split_reading_key(str::from_utf8(&record.key).ok()?)?.1)
+    Some(decode_reading_key(str::from_utf8(&record.key).ok()?)?.1)
+}
+
+/// Fails with the number of added records once the finished rows are too long.
+fn aggregate_records(
+    slice: RecordSlice,
+    mut projector: Projector,
+    mut aggregator: Aggregator,
+) -> Result<Aggregator, u64> {
+    let mut decoder = Decoder::default();
+    for (added_count, record) in (0..).zip(&slice.records) {
+        if aggregator.get_row_bytes() > MAX_WAITING_ROW_BYTES {
+            return Err(added_count);
+        }
+        if let Some(time) = find_time(record)
+            && let Ok((reading, _)) = decoder.decode_reading(&record.value)
+        {
+            aggregator.add_reading(time, &projector.project_reading(&reading));
+        }
+    }
+    Ok(aggregator)
 }
 
 /// A value that is not a reading stays as it is.
-fn project_records(mut records: Vec<Record>, projection: &Projection) -> Vec<Record> {
-    if *projection == Projection::default() {
-        return records;
-    }
-    let last_value = records.last().map(|record| record.value.clone());
-    let mut projector = Projector::new(projection.clone());
+fn project_records(slice: RecordSlice, mut projector: Projector) -> Vec<Record> {
+    let RecordSlice { mut records, guard, .. } = slice;
     let mut decoder = Decoder::default();
     let values: Vec<_> = (records.iter())
         .map(|record| {
@@ -218,7 +285,7 @@ fn project_records(mut records: Vec<Record>, projection: &Projection) -> Vec<Rec
             record.value = value.into();
         }
     }
-    attach_charge(&mut records, last_value);
+    attach_charge(&mut records, guard);
     records
 }
 
@@ -226,5 +293,19 @@ fn project_records(mut records: Vec<Record>, projection: &Projection) -> Vec<Rec
 fn attach_charge(records: &mut [Record], charge: impl Send + 'static) {
     if let Some(last) = records.last_mut() {
         last.value = attach_guard(std::mem::take(&mut last.value), charge);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gap_overlaps_a_bucket_only_if_it_has_one_of_its_keys() {
+        let bucket = "2027-01-06T23:00Z".parse().unwrap().."2027-01-07T00:00Z".parse().unwrap();
+        let keys = find_bucket_keys("a", &bucket);
+        for (start, expected) in [("a/2027-01-07", false), ("a/2027-01-06T23:59:59.999Z", true)] {
+            assert_eq!(KeyInterval { start: start.into(), end: None }.overlaps(&keys), expected);
+        }
     }
 }

@@ -23,7 +23,8 @@ const MIN_CONCURRENT_STATION_COUNT: usize = 2;
 const STATION_COUNT_INCREMENT: usize = 4;
 /// The limit of the rows of all stations that wait for the client.
 const READ_AHEAD_BYTES: usize = 32 << 20;
-/// The memory of a station besides its scan: the converted copy of one page.
+/// The memory of a station besides its scan: the converted slices of a page, or the rows of
+/// statistics that wait for its summary.
 const STATION_BYTES: usize = PAGE_BYTES;
 /// The same if only its latest reading is read.
 const LATEST_READING_BYTES: usize = 64 << 10;

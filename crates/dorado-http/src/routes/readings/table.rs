@@ -3,24 +3,22 @@
 //! They need their columns before their first row, so the whole table is built in memory. An
 //! incomplete answer is then an error, and `Content-Length` reveals a transfer that was cut off.
 
-use std::{
-    io::{self, Write},
-    sync::Arc,
-};
+use std::{io::Write, sync::Arc};
 
 use bytes::Bytes;
 use dorado_node::{MemoryAccount, MemoryCharge, ScanEvent, ScanSummary, attach_guard};
-use dorado_tables::export::{ExportFormat, create_exporter};
+use dorado_tables::export::{ExportFormat, Resources, create_limited_exporter};
 use flate2::{Compression, write::GzEncoder};
 use futures::{StreamExt, stream::BoxStream};
 
 use super::formats::split_record;
 use crate::{
+    conversion::{acquire_table_permit, run_conversion},
     error::{ApiError, ErrorCode},
     routes::scan::convert_summary,
 };
 
-/// The limit of a table's rows, and that of its encoding. Their sum fits in one memory account.
+/// The limit of a table's rows, and that of its encoding before compression.
 const MAX_TABLE_BYTES: usize = 32 << 20;
 
 type Row = (String, Bytes);
@@ -32,26 +30,23 @@ pub async fn encode_table(
     format: ExportFormat,
     is_compressed: bool,
 ) -> Result<Bytes, ApiError> {
-    let output_charge = account.charge_bytes(MAX_TABLE_BYTES).await;
-    // The task owns the charges, because it continues if the request is cancelled.
+    let permit = acquire_table_permit().await;
+    let mut output_charge = account.charge_bytes(MAX_TABLE_BYTES).await;
     let export_rows = move || {
-        let _row_charge = row_charge;
-        let mut output = LimitedBuffer::default();
+        let _guards = (permit, row_charge);
+        let mut output = Vec::new();
         if is_compressed {
             let mut encoder = GzEncoder::new(&mut output, Compression::fast());
             write_rows(rows, format, &mut encoder)?;
-            encoder.finish().map_err(create_export_error)?;
+            encoder.finish().expect("writing to a Vec succeeds");
         } else {
             write_rows(rows, format, &mut output)?;
         }
-        output.bytes.shrink_to_fit();
-        Ok::<_, ApiError>((output.bytes, output_charge))
+        output.shrink_to_fit();
+        output_charge.shrink_to(output.len());
+        Ok(attach_guard(output.into(), output_charge))
     };
-    let (bytes, output_charge) =
-        tokio::task::spawn_blocking(export_rows).await.expect("an export does not panic")?;
-    drop(output_charge);
-    let charge = account.charge_bytes(bytes.len()).await;
-    Ok(attach_guard(bytes.into(), charge))
+    run_conversion(MAX_TABLE_BYTES, export_rows).await
 }
 
 pub async fn collect_rows(
@@ -73,7 +68,9 @@ pub async fn collect_rows(
             records.iter().map(|row| size_of::<Row>() + row.key.len() + row.value.len());
         byte_count += row_lengths.sum::<usize>();
         if byte_count > MAX_TABLE_BYTES {
-            return Err(ErrorCode::InvalidParameter.with_message(describe_size_limit()));
+            return Err(create_size_error(format!(
+                "the readings have more than {MAX_TABLE_BYTES} bytes"
+            )));
         }
         charge.grow_to(byte_count).await;
         // A copy releases the page, and its charge.
@@ -109,38 +106,16 @@ fn write_rows(
     format: ExportFormat,
     output: &mut (dyn Write + Send),
 ) -> Result<(), ApiError> {
-    let mut exporter = create_exporter(format, output);
+    let resources = Resources::InMemory { max_bytes: MAX_TABLE_BYTES };
+    let mut exporter = create_limited_exporter(format, resources, output);
     (rows.into_iter().try_for_each(|(key, value)| exporter.add_record(key, value)))
         .and_then(|()| exporter.finish().map(drop))
-        .map_err(create_export_error)
+        .map_err(|error| create_size_error(error.root_cause()))
 }
 
-fn create_export_error(error: impl std::fmt::Display) -> ApiError {
-    ErrorCode::InvalidParameter.with_message(format!("{error:#}"))
-}
-
-fn describe_size_limit() -> String {
-    format!(
-        "a table in CSV, Arrow or Parquet has at most {MAX_TABLE_BYTES} bytes: select fewer readings, or \
-         use format=json or `dorado readings --output FILE`"
-    )
-}
-
-/// Rows with different fields make a table far longer than its readings.
-#[derive(Default)]
-struct LimitedBuffer {
-    bytes: Vec<u8>,
-}
-
-impl Write for LimitedBuffer {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if self.bytes.len() + bytes.len() > MAX_TABLE_BYTES {
-            return Err(io::Error::other(describe_size_limit()));
-        }
-        self.bytes.write(bytes)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
+fn create_size_error(cause: impl std::fmt::Display) -> ApiError {
+    ErrorCode::InvalidParameter.with_message(format!(
+        "{cause}, which is the limit of CSV, Arrow and Parquet: select fewer readings, or use \
+         format=json or `dorado readings --output FILE`"
+    ))
 }

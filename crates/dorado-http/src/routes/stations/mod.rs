@@ -18,7 +18,7 @@ use dorado_core::{
     loss::{ClosedLoss, unite_losses},
 };
 use dorado_node::{MissingCause, MissingInterval, Node, ScanEvent, ScanRequest, ScanSummary};
-use dorado_readings::{region::Region, split_reading_key};
+use dorado_readings::{decode_reading_key, region::Region};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
@@ -195,9 +195,11 @@ impl Lister {
             return (Station { station, first_time: None, last_time: None, details }, Vec::new());
         }
         let name = &station;
-        // A time starts with a digit, and `:` follows the digits.
-        let select_keys =
-            |end: String| KeyInterval { start: format!("{name}/0").into(), end: Some(end.into()) };
+        // The first year of a reading is 1, and `:` follows the digits.
+        let select_keys = |end: String| KeyInterval {
+            start: format!("{name}/0001").into(),
+            end: Some(end.into()),
+        };
         let all_times = select_keys(format!("{name}/:"));
         let past_times = select_keys(format_reading_key(name, Timestamp::now() + MAX_CLOCK_OFFSET));
         let (first_time, mut missing) = match first_key.as_deref().and_then(extract_time) {
@@ -260,5 +262,5 @@ impl Lister {
 }
 
 fn extract_time(key: &str) -> Option<String> {
-    split_reading_key(key).map(|(station, _)| key[station.len() + 1..].to_owned())
+    decode_reading_key(key).map(|(station, _)| key[station.len() + 1..].to_owned())
 }

@@ -42,26 +42,26 @@ impl ColumnType {
 }
 
 impl ColumnBuilder {
-    pub fn encode_chunk(mut self, row_count: usize) -> anyhow::Result<Chunk> {
-        self.levels.resize(row_count, 0);
+    pub fn encode_chunk(self, row_count: usize) -> anyhow::Result<Chunk> {
+        let levels = &self.list_validity(row_count);
         match self.column_type {
-            ColumnType::Number => self.encode_values::<DoubleType>(&self.numbers),
-            ColumnType::Boolean => self.encode_values::<BoolType>(&self.flags),
-            ColumnType::Text => self.encode_values::<ByteArrayType>(&self.texts),
-            ColumnType::Time => self.encode_values::<Int64Type>(&self.times),
+            ColumnType::Number => self.encode_values::<DoubleType>(&self.numbers, levels),
+            ColumnType::Boolean => self.encode_values::<BoolType>(&self.flags, levels),
+            ColumnType::Text => self.encode_values::<ByteArrayType>(&self.texts, levels),
+            ColumnType::Time => self.encode_values::<Int64Type>(&self.times, levels),
         }
     }
 
-    fn encode_values<T: DataType>(&self, values: &[T::T]) -> anyhow::Result<Chunk> {
+    fn encode_values<T: DataType>(&self, values: &[T::T], levels: &[i16]) -> anyhow::Result<Chunk> {
         let name = if self.column_type == ColumnType::Time { "time" } else { "field" };
         let descriptor = self.column_type.create_descriptor(name)?;
         let mut output = TrackedWrite::new(Vec::new());
         let pages = Box::new(SerializedPageWriter::new(&mut output));
         let mut writer =
             get_typed_column_writer::<T>(get_column_writer(descriptor, PROPERTIES.clone(), pages));
-        writer.write_batch(values, Some(&self.levels), None)?;
+        writer.write_batch(values, Some(levels), None)?;
         let summary = writer.close()?;
-        Ok(Chunk { summary, bytes: output.into_inner()?.into() })
+        Ok(Chunk { summary, bytes: output.into_inner()?.into_boxed_slice().into() })
     }
 }
 

@@ -2,18 +2,17 @@
 
 mod chunk;
 
-use std::io::{Read, Seek, Write};
+use std::io::{Read, Write};
 
-use anyhow::Context;
 use parquet::{
     file::{metadata::KeyValue, writer::SerializedFileWriter},
     schema::types::Type,
 };
-use tempfile::SpooledTempFile;
 
 use self::chunk::{Chunk, PROPERTIES};
 use super::{
-    BlockWriter, MAX_MEMORY_SPOOL_BYTES, Row,
+    BlockWriter, Resources, Row,
+    resources::Spool,
     typed_columns::{BlockBuilder, ColumnBuilder, SchemaBuilder, TypedField},
 };
 use crate::{
@@ -31,29 +30,22 @@ pub struct RowGroup {
     is_canonical: bool,
 }
 
-pub struct ParquetWriter<const DECODES_READINGS: bool> {
-    spool: SpooledTempFile,
+pub struct ParquetWriter {
+    spool: Spool,
     schema: SchemaBuilder,
     groups: Vec<RowGroup>,
-    stored_forms: SpooledTempFile,
+    stored_forms: Spool,
 }
 
-impl<const DECODES_READINGS: bool> ParquetWriter<DECODES_READINGS> {
-    pub fn new() -> Self {
-        let spool = SpooledTempFile::new(MAX_MEMORY_SPOOL_BYTES);
-        ParquetWriter {
-            spool,
-            schema: SchemaBuilder::default(),
-            groups: Vec::new(),
-            stored_forms: SpooledTempFile::new(MAX_MEMORY_SPOOL_BYTES),
-        }
-    }
-}
-
-impl<const DECODES_READINGS: bool> BlockWriter for ParquetWriter<DECODES_READINGS> {
+impl BlockWriter for ParquetWriter {
     type Block = RowGroup;
     const BLOCK_ROW_COUNT: usize = 32_768;
-    const DECODES_READINGS: bool = DECODES_READINGS;
+    const BLOCK_BYTES: usize = 8 << 20;
+
+    fn new(resources: Resources) -> ParquetWriter {
+        let [spool, stored_forms] = [(); 2].map(|()| resources.create_spool());
+        ParquetWriter { spool, schema: SchemaBuilder::default(), groups: Vec::new(), stored_forms }
+    }
 
     fn encode_block<'a>(rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<RowGroup> {
         let mut block = BlockBuilder::new();
@@ -80,16 +72,14 @@ impl<const DECODES_READINGS: bool> BlockWriter for ParquetWriter<DECODES_READING
         self.schema.add_fields(&group.fields)?;
         for chunk in &mut group.chunks {
             let bytes = std::mem::take(&mut chunk.bytes);
-            self.spool.write_all(&bytes).context("cannot write a temporary file in TMPDIR")?;
+            self.spool.append_bytes(&bytes)?;
         }
-        self.stored_forms
-            .write_all(&std::mem::take(&mut group.stored_forms))
-            .context("cannot write a temporary file in TMPDIR")?;
+        self.stored_forms.append_bytes(&std::mem::take(&mut group.stored_forms))?;
         self.groups.push(group);
         Ok(())
     }
 
-    fn finish(mut self, output: &mut (dyn Write + Send)) -> anyhow::Result<()> {
+    fn finish(self, output: &mut (dyn Write + Send)) -> anyhow::Result<()> {
         let table = self.schema.finish();
         let descriptors = table
             .names
@@ -104,7 +94,7 @@ impl<const DECODES_READINGS: bool> BlockWriter for ParquetWriter<DECODES_READING
             SerializedFileWriter::new(output, schema.build()?.into(), PROPERTIES.clone())?;
         let attributes = serde_json::to_string(&table.attributes)?;
         writer.append_key_value_metadata(KeyValue::new(ATTRIBUTES_KEY.into(), attributes));
-        self.spool.rewind()?;
+        let mut spool = self.spool.into_reader()?;
         let is_canonical = self.groups.iter().all(|group| group.is_canonical);
         for RowGroup { row_count, chunks, fields, .. } in self.groups {
             let (mut group, mut chunks) = (writer.next_row_group()?, chunks.into_iter());
@@ -115,7 +105,7 @@ impl<const DECODES_READINGS: bool> BlockWriter for ParquetWriter<DECODES_READING
                     None => ColumnBuilder::new(column_type).encode_chunk(row_count)?,
                     Some(chunk) => {
                         let mut bytes = vec![0; chunk.summary.metadata.compressed_size() as usize];
-                        self.spool.read_exact(&mut bytes)?;
+                        spool.read_exact(&mut bytes)?;
                         Chunk { bytes: bytes.into(), ..chunk }
                     }
                 };
@@ -127,12 +117,11 @@ impl<const DECODES_READINGS: bool> BlockWriter for ParquetWriter<DECODES_READING
             group.close()?;
         }
         if !is_canonical {
-            let location =
-                format!("{},{}", writer.bytes_written(), self.stored_forms.stream_position()?);
+            let location = format!("{},{}", writer.bytes_written(), self.stored_forms.get_length());
             writer.append_key_value_metadata(KeyValue::new(STORED_FORMS_KEY.into(), location));
-            self.stored_forms.rewind()?;
+            let mut stored_forms = self.stored_forms.into_reader()?;
             let mut buffer = [0; 1 << 16];
-            while let length @ 1.. = self.stored_forms.read(&mut buffer)? {
+            while let length @ 1.. = stored_forms.read(&mut buffer)? {
                 writer.write_all(&buffer[..length])?;
             }
         }

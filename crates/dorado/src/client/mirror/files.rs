@@ -12,7 +12,7 @@ use anyhow::{Context, bail};
 use bytes::Bytes;
 use dorado_readings::split_reading_key;
 use dorado_tables::{
-    export::{ExportFormat, TooManyColumns, create_exporter},
+    export::{ExportFormat, create_exporter},
     import::{FileKind, ImportOptions, ReadingSink, read_file},
 };
 
@@ -227,9 +227,9 @@ fn read_rows(path: &Path) -> anyhow::Result<Rows> {
     Ok(collector.0)
 }
 
-fn encode_rows(rows: &Rows, format: ExportFormat) -> anyhow::Result<Vec<u8>> {
+fn encode_rows(rows: &Rows) -> anyhow::Result<Vec<u8>> {
     let mut contents = Vec::new();
-    let mut exporter = create_exporter(format, &mut contents);
+    let mut exporter = create_exporter(ExportFormat::Parquet, &mut contents);
     rows.iter().try_for_each(|(key, value)| exporter.add_record(key.clone(), value.clone()))?;
     exporter.finish()?;
     Ok(contents)
@@ -241,18 +241,8 @@ fn write_rows(
     rows: &Rows,
     pending_hashes: &mut PendingHashes,
 ) -> anyhow::Result<String> {
-    let contents = match encode_rows(rows, ExportFormat::Parquet) {
-        // One station's readings must not stop the backup of all later keys.
-        Err(error) if error.is::<TooManyColumns>() => {
-            eprintln!(
-                "warning: {} has too many different fields for columns, so each reading is in `$text`",
-                path.display()
-            );
-            encode_rows(rows, ExportFormat::UndecodedParquet)
-        }
-        result => result,
-    };
-    let contents = contents.with_context(|| format!("cannot encode {}", path.display()))?;
+    let contents =
+        encode_rows(rows).with_context(|| format!("cannot encode {}", path.display()))?;
     create_directory(path.parent().expect("a file is in a directory"))?;
     let hash = blake3::hash(&contents).to_string();
     pending_hashes.add_hash(&hash).context("cannot write mirror.pending")?;

@@ -10,10 +10,12 @@ use axum::http::{HeaderMap, header};
 use bytes::Bytes;
 use dorado_client::codec::StreamFormat;
 use dorado_node::{Record, ScanEvent, attach_guard};
+use dorado_readings::limits::ColumnQuota;
 use futures::{Stream, StreamExt, stream};
 
 use self::block::{Block, Column, ColumnType};
 use super::{encode_summary, format_version};
+use crate::conversion::{JOB_BYTES, RecordSlice, SlicedEvent, run_conversion, slice_events};
 
 /// Bytes of a version as text.
 const VERSION_BYTES: usize = 32;
@@ -46,42 +48,53 @@ impl ColumnFormat {
     /// Returns the frames of a scan. Each is encoded only when it is polled.
     pub fn encode_events(
         self,
-        events: impl Stream<Item = ScanEvent>,
+        events: impl Stream<Item = ScanEvent> + Send + 'static,
         keys_only: bool,
-    ) -> impl Stream<Item = Bytes> {
-        events.flat_map(move |event| match event {
-            ScanEvent::Records(records) => {
-                let mut offset = 0;
-                let frames = std::iter::from_fn(move || {
-                    let remainder = Some(&records[offset..]).filter(|rest| !rest.is_empty())?;
-                    let (frame, row_count) = self.encode_block(remainder, keys_only);
-                    offset += row_count;
-                    // The last value carries the page's memory charge.
-                    Some(attach_guard(frame, records.last().map(|record| record.value.clone())))
-                });
-                stream::iter(frames).left_stream()
-            }
-            ScanEvent::Summary(summary) => {
-                stream::iter([encode_summary(summary, StreamFormat::Frames)]).right_stream()
-            }
+    ) -> impl Stream<Item = Bytes> + Send {
+        // A client pays per block and column, and readings have more columns.
+        let slice_bytes = if self == ColumnFormat::Records { JOB_BYTES } else { 2 * JOB_BYTES };
+        let encoder = Encoder { format: self, keys_only, quota: ColumnQuota::default() };
+        let events = slice_events(events, slice_bytes).boxed();
+        stream::unfold((events, encoder, None), async |(mut events, mut encoder, remainder)| {
+            let event = match remainder {
+                Some(slice) => SlicedEvent::Records(slice),
+                None => events.next().await?,
+            };
+            let input_bytes = event.get_byte_count();
+            let encode_event = move || (encoder.encode_event(event), encoder);
+            let ((frame, remainder), encoder) = run_conversion(input_bytes, encode_event).await;
+            Some((frame, (events, encoder, remainder)))
         })
     }
+}
 
-    /// Returns the frame of a block of the first of `records`, at least one, and their number.
-    fn encode_block(self, records: &[Record], keys_only: bool) -> (Bytes, usize) {
-        // A client pays per block and column, and readings have more columns.
-        let max_input_bytes = if self == ColumnFormat::Records { 256 << 10 } else { 512 << 10 };
-        let mut input_bytes = 0;
-        let last_index = records.iter().position(|record| {
-            input_bytes += record.key.len() + VERSION_BYTES + record.value.len();
-            input_bytes >= max_input_bytes
-        });
-        let records = last_index.map_or(records, |index| &records[..=index]);
-        let (block, row_count) = match self {
-            ColumnFormat::Records => (build_record_block(records, keys_only), records.len()),
-            ColumnFormat::Readings => readings::build_block(records, keys_only),
+struct Encoder {
+    format: ColumnFormat,
+    keys_only: bool,
+    /// A client joins the blocks of a stream into one table.
+    quota: ColumnQuota,
+}
+
+impl Encoder {
+    /// Returns one frame, and the records that are not in it. The blocks of sparse readings can be a
+    /// hundred times as long as their records, so they are not encoded at once.
+    fn encode_event(&mut self, event: SlicedEvent) -> (Bytes, Option<RecordSlice>) {
+        let mut slice = match event {
+            SlicedEvent::Records(slice) => slice,
+            SlicedEvent::Summary(summary) => {
+                return (encode_summary(summary, StreamFormat::Frames), None);
+            }
         };
-        (block.encode_frame(), row_count)
+        let records = &slice.records;
+        let (block, row_count) = match self.format {
+            ColumnFormat::Records => (build_record_block(records, self.keys_only), records.len()),
+            ColumnFormat::Readings => {
+                readings::build_block(records, self.keys_only, &mut self.quota)
+            }
+        };
+        let frame = attach_guard(block.encode_frame(), slice.guard.clone());
+        slice.records.drain(..row_count);
+        (frame, Some(slice).filter(|slice| !slice.records.is_empty()))
     }
 }
 

@@ -5,20 +5,22 @@
 //! reading that differs in any way goes to the general decoder, which defines the result.
 //!
 //! `dorado_readings::Decoder` matches labels too, but returns text and allocates for each reading.
-//! On the peer's one thread that costs over twice as much; see `journal/python-columns.md`.
+//! That costs over twice as much; see `journal/python-columns.md`.
 
 use std::collections::BTreeMap;
 
 use dorado_node::Record;
-use dorado_readings::{Label, Reading, Value, split_reading_key};
+use dorado_readings::{
+    Label, Reading, Value, decode_reading_key,
+    limits::{ColumnQuota, check_size},
+};
+use dorado_tables::export::encode_other_value;
 
 use super::{
     block::{Block, Column, ColumnType},
     build_column,
 };
 
-/// A reading with more fields is returned as text.
-const MAX_FIELD_COUNT: usize = 4096;
 /// A block ends at this many rows times labels, so that sparse fields cannot inflate it.
 const MAX_CELL_COUNT: usize = 1 << 17;
 /// A decimal of at most 15 digits and these powers are exact in an `f64`, so their quotient is
@@ -77,7 +79,7 @@ impl Fields {
                 rest = &text[length..];
             }
         }
-        rest == b"}"
+        rest == b"}" && check_size(stored.len(), cells.len()).is_ok()
     }
 
     fn add_reading(&mut self, row_index: usize, reading: &Reading) {
@@ -146,7 +148,7 @@ fn parse_simple_value(text: &[u8]) -> Option<(Cell<'_>, usize)> {
 }
 
 /// Returns a block of the first of `records`, and their number.
-pub fn build_block(records: &[Record], keys_only: bool) -> (Block, usize) {
+pub fn build_block(records: &[Record], keys_only: bool, quota: &mut ColumnQuota) -> (Block, usize) {
     let mut fields = Fields { expected_row_count: records.len(), ..Fields::default() };
     let mut stations = Column::new(ColumnType::String, records.len(), 0);
     let mut times = Column::new(ColumnType::Timestamp, records.len(), 0);
@@ -158,7 +160,7 @@ pub fn build_block(records: &[Record], keys_only: bool) -> (Block, usize) {
             break;
         }
         row_count += 1;
-        let reading_key = str::from_utf8(key).ok().and_then(split_reading_key);
+        let reading_key = str::from_utf8(key).ok().and_then(decode_reading_key);
         if let Some((station, time)) = reading_key {
             stations.set_value(row_index, station.as_bytes());
             times.set_value(row_index, &time.as_millisecond().to_le_bytes());
@@ -172,20 +174,17 @@ pub fn build_block(records: &[Record], keys_only: bool) -> (Block, usize) {
         };
         if reading_key.is_some() && fields.match_reading(value, &mut cells) {
             cells.iter().for_each(|&(index, cell)| fields.set_cell(index, row_index, cell));
-        } else if let Some(Ok(reading)) = reading_key.map(|_| Reading::decode(value))
-            && reading.get_fields().len() <= MAX_FIELD_COUNT
+        } else if let Some((station, _)) = reading_key
+            && let Ok(reading) = Reading::decode(value)
+            && quota.add_columns(station, &reading).is_ok()
         {
             fields.add_reading(row_index, &reading);
             if reading.has_inexact_number() {
                 set_text("$text", value);
             }
         } else {
-            match str::from_utf8(value) {
-                Ok(_) => set_text("$text", value),
-                Err(_) => {
-                    set_text("$base64", base64_simd::STANDARD.encode_to_string(value).as_bytes())
-                }
-            }
+            let (name, text) = encode_other_value(value);
+            set_text(name, text.as_bytes());
         }
     }
     let mut block = Block::new(row_count);
