@@ -8,6 +8,7 @@ pub mod code;
 pub mod identity;
 mod options;
 pub mod priority;
+mod response_meter;
 mod revocation;
 mod signed_policy;
 mod station_logins;
@@ -18,6 +19,7 @@ pub use access::{AccessCredential, AccessError, AuthorityProof, CredentialLimits
 pub use code::CodeError;
 pub use identity::{IdentityError, KeyId, PeerKey, RootKey, RootPublicKey};
 pub use options::{ConnectionLimits, DIAL_BURST_SECONDS, FOREGROUND_DIAL_TOKENS, TransportOptions};
+pub use response_meter::ResponseMeter;
 pub use revocation::{BucketDigests, Revocation, RevocationSet, Subject};
 pub use signed_policy::{PolicyRank, SignedPolicy};
 pub use station_logins::{

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use dorado_core::{Contact, PeerId, repair_policy::Risk};
 use futures::{FutureExt, future::BoxFuture};
 
+use crate::ResponseMeter;
 use crate::trace::{Span, SpanState, Trace, WaitPhase};
 
 /// The newest version of the frames and messages that this release speaks. A connection uses the
@@ -129,6 +130,7 @@ pub struct Progress {
     call_span: Option<Arc<SpanState>>,
     /// True if this copy does not advance the counter.
     is_uncounted: bool,
+    meter: Option<Arc<ResponseMeter>>,
 }
 
 #[derive(Debug, Default)]
@@ -146,6 +148,16 @@ impl Progress {
     /// Returns a copy whose calls can be withdrawn, but advance no counter and have no trace.
     pub fn to_uncounted(&self) -> Progress {
         Progress { state: self.state.clone(), is_uncounted: true, ..Progress::default() }
+    }
+
+    /// Returns a copy whose calls count their responses in `meter`.
+    pub fn with_meter(&self, meter: Arc<ResponseMeter>) -> Progress {
+        Progress { meter: Some(meter), ..self.clone() }
+    }
+
+    /// Returns the meter of this copy's responses.
+    pub fn get_meter(&self) -> Option<&ResponseMeter> {
+        self.meter.as_deref()
     }
 
     /// Returns the output of `wait`, which is a span in `phase` if there is a trace.

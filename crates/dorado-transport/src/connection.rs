@@ -340,6 +340,9 @@ impl Connection {
         let Some(message) = message else {
             let call = state.calls.get(&header.call_id).ok_or_else(to_error)?;
             call.progress.iter().for_each(|progress| progress.enter_phase(WaitPhase::Transfer));
+            if let Some(meter) = call.progress.as_ref().and_then(Progress::get_meter) {
+                meter.record_chunk(header.chunk_bytes.into());
+            }
             // Calls that are queued behind a moving response are not stalled. Much older ones do not
             // count, or a call that the peer never answers would advance for ever.
             let first_id = header.call_id.wrapping_sub(MAX_OVERTAKEN_CALLS);

@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 
 use self::{
     admission::AdmissionGate,
-    read::{ForwardingCalls, MAX_UNMEASURED_PAGE_COUNT, ReadCache, ReadStatistics},
+    read::{ForwardingCalls, ReadCache, ReadStatistics, UnmeasuredPages},
     write::{FirstRounds, QuotaLeases, WriteQueue},
 };
 use crate::{
@@ -63,7 +63,7 @@ pub struct Coordinator {
     first_rounds: FirstRounds,
     quota_leases: QuotaLeases,
     read_statistics: ReadStatistics,
-    unmeasured_pages: tokio::sync::Semaphore,
+    unmeasured_pages: UnmeasuredPages,
     survey_permits: tokio::sync::Semaphore,
     cache: Mutex<ReadCache>,
     source_speeds: SourceSpeeds,
@@ -88,7 +88,7 @@ impl Coordinator {
             first_rounds: FirstRounds::default(),
             quota_leases: QuotaLeases::default(),
             read_statistics: ReadStatistics::default(),
-            unmeasured_pages: tokio::sync::Semaphore::new(MAX_UNMEASURED_PAGE_COUNT),
+            unmeasured_pages: UnmeasuredPages::default(),
             survey_permits: tokio::sync::Semaphore::new(MAX_SURVEY_COUNT),
             source_speeds: SourceSpeeds::default(),
             forwarding_calls: Mutex::default(),

@@ -126,6 +126,9 @@ impl Rpc {
             if class == TrafficClass::Control {
                 rpc.record_admission(destination.address, &response);
             }
+            if let Some(meter) = progress.as_ref().and_then(Progress::get_meter) {
+                meter.record_message(response.as_ref().map_or(0, Bytes::len));
+            }
             let is_long = response.as_ref().is_ok_and(|bytes| bytes.len() >= MIN_PROGRESS_BYTES);
             let result = decode_response::<M>(response);
             // The transport counts no response that fits in one chunk, but a quorum of those may

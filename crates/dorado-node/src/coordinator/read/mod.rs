@@ -15,7 +15,7 @@ mod statistics;
 
 pub use cache::ReadCache;
 pub use page::RecordPage;
-pub use page_memory::{MAX_UNMEASURED_PAGE_COUNT, PageAccount};
+pub use page_memory::{PageAccount, UnmeasuredPages};
 pub use sharing::ForwardingCalls;
 pub use statistics::ReadStatistics;
 

@@ -1,13 +1,15 @@
 //! Charges each page to its client's request, until the last of its records is dropped.
 //!
 //! The size of a page is unknown until it arrives, and one value may have 16 MiB. So only a few pages
-//! of unknown size are read at a time. Any further read first lists the entries, which have the
-//! lengths of the values, and is charged before it asks for those.
+//! of unknown size are read at a time, and only one of them may turn out to be large. Any other read
+//! first lists the entries, which have the lengths of the values, and is charged before it asks for those.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use dorado_core::{Direction, KeyInterval, MAX_KEY_BYTES, page::PAGE_BYTES};
-use tokio::sync::watch;
+use dorado_net::ResponseMeter;
+use futures::future::{Either, select};
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
 
 use super::{PageRequest, RecordPage, page::compute_byte_limit};
 use crate::{
@@ -16,7 +18,43 @@ use crate::{
 };
 
 /// The pages of unknown size that are read at a time.
-pub const MAX_UNMEASURED_PAGE_COUNT: usize = 8;
+const MAX_UNMEASURED_PAGE_COUNT: usize = 8;
+/// The answers for a page of small values have less, with their entries and spare fragments.
+const LARGE_PAGE_BYTES: usize = 2 * PAGE_BYTES;
+
+/// The permits to read a page that is charged only after it has arrived.
+pub struct UnmeasuredPages {
+    pages: Semaphore,
+    large_pages: Semaphore,
+}
+
+impl Default for UnmeasuredPages {
+    fn default() -> UnmeasuredPages {
+        let pages = Semaphore::new(MAX_UNMEASURED_PAGE_COUNT);
+        UnmeasuredPages { pages, large_pages: Semaphore::new(1) }
+    }
+}
+
+impl UnmeasuredPages {
+    /// Returns the output of `read`, and the permits to hold it uncharged. Returns `None`, and cancels
+    /// `read`, if it lacks a permit.
+    async fn try_read<F: Future>(
+        &self,
+        read: impl FnOnce(Arc<ResponseMeter>) -> F,
+    ) -> Option<(F::Output, [Option<SemaphorePermit<'_>>; 2])> {
+        // While one page is large, another is likely to be, and its transfer would be wasted.
+        let permit =
+            self.pages.try_acquire().ok().filter(|_| self.large_pages.available_permits() > 0)?;
+        let meter = Arc::new(ResponseMeter::new(LARGE_PAGE_BYTES));
+        match select(pin!(meter.wait_for_excess()), pin!(read(meter.clone()))).await {
+            Either::Left(((), read)) => {
+                let large_permit = self.large_pages.try_acquire().ok()?;
+                Some((read.await, [Some(permit), Some(large_permit)]))
+            }
+            Either::Right((output, _)) => Some((output, [Some(permit), None])),
+        }
+    }
+}
 
 /// The account of a read, and whether its client needs the page yet.
 #[derive(Clone, Copy)]
@@ -94,39 +132,48 @@ impl Coordinator {
         mut work_permit: Option<WorkPermit>,
     ) -> Option<RecordPage> {
         let ScanRequest { direction, limit, keys_only, .. } = *request.scan;
-        let read_page = |keys_only| async move {
+        let read_page = |keys_only, progress| async move {
             let scan = &ScanRequest { keys_only, ..request.scan.clone() };
-            let request = PageRequest { scan, progress: request.progress.clone(), ..*request };
-            self.read_page(&request).await
+            self.read_page(&PageRequest { scan, progress, ..*request }).await
         };
-        work_permit.iter().for_each(|permit| permit.watch_progress(&request.progress));
-        let Some(account) = account else { return read_page(keys_only).await };
-        let permit = (!keys_only).then(|| self.unmeasured_pages.try_acquire().ok()).flatten();
-        let (mut charges, mut charged_bytes) = (Vec::new(), 0);
-        if permit.is_none() {
-            let byte_limit = compute_byte_limit(request.hashes);
-            let listing_bytes = self.compute_listing_bytes(limit, byte_limit);
-            let listing_charge =
-                account.charge_bytes(listing_bytes, direction, &mut work_permit).await;
-            let mut listing = read_page(true).await?;
-            if keys_only || listing.records.is_empty() {
-                return Some(attach_charges(listing, vec![listing_charge]));
-            }
-            let mut byte_count = 0;
-            listing.records.retain(|record| {
-                let is_in_page = byte_count < byte_limit.max(1);
-                byte_count += record.key.len() + record.value_length as usize;
-                is_in_page
-            });
-            charged_bytes = account.measure_records(&listing.records);
-            drop((listing, listing_charge));
-            charges.push(account.charge_bytes(charged_bytes, direction, &mut work_permit).await);
+        let progress = &request.progress;
+        work_permit.iter().for_each(|permit| permit.watch_progress(progress));
+        let Some(account) = account else { return read_page(keys_only, progress.clone()).await };
+        let read_unmeasured = |meter| read_page(false, progress.with_meter(meter));
+        if !keys_only
+            && let Some((page, _permits)) = self.unmeasured_pages.try_read(read_unmeasured).await
+        {
+            let page = page?;
+            let byte_count = account.measure_records(&page.records);
+            let charge = account.charge_bytes(byte_count, direction, &mut work_permit).await;
+            return Some(attach_charges(page, vec![charge]));
         }
-        let page = read_page(false).await?;
+        let byte_limit = compute_byte_limit(request.hashes);
+        let listing_bytes = self.compute_listing_bytes(limit, byte_limit);
+        let listing_charge = account.charge_bytes(listing_bytes, direction, &mut work_permit).await;
+        let mut listing = read_page(true, progress.clone()).await?;
+        if keys_only || listing.records.is_empty() {
+            return Some(attach_charges(listing, vec![listing_charge]));
+        }
+        let mut byte_count = 0;
+        listing.records.retain(|record| {
+            let is_in_page = byte_count < byte_limit.max(1);
+            byte_count += record.key.len() + record.value_length as usize;
+            is_in_page
+        });
+        // The fragments of a large value are in memory until it is decoded, and before it is copied.
+        let largest_bytes = listing.records.iter().map(|record| record.value_length as usize).max();
+        let charged_bytes =
+            account.measure_records(&listing.records).max(2 * largest_bytes.unwrap_or(0));
+        drop((listing, listing_charge));
+        let mut charge = account.charge_bytes(charged_bytes, direction, &mut work_permit).await;
+        let page = read_page(false, progress.clone()).await?;
+        let page_bytes = account.measure_records(&page.records);
+        charge.shrink_to(page_bytes);
         // Values may have grown since they were listed.
-        let added_bytes = account.measure_records(&page.records).saturating_sub(charged_bytes);
-        charges.push(account.charge_bytes(added_bytes, direction, &mut work_permit).await);
-        Some(attach_charges(page, charges))
+        let added_bytes = page_bytes.saturating_sub(charged_bytes);
+        let added_charge = account.charge_bytes(added_bytes, direction, &mut work_permit).await;
+        Some(attach_charges(page, vec![charge, added_charge]))
     }
 }
 
@@ -136,4 +183,33 @@ fn attach_charges(mut page: RecordPage, charges: Vec<MemoryCharge>) -> RecordPag
         record.value = attach_guard(std::mem::take(&mut record.value), charges);
     }
     page
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{FutureExt, future::pending};
+
+    use super::*;
+
+    #[test]
+    fn only_one_unmeasured_page_may_be_large() {
+        let pages = UnmeasuredPages::default();
+        let meters = parking_lot::Mutex::new(Vec::new());
+        let start_read = || {
+            Box::pin(pages.try_read(|meter| {
+                meters.lock().push(meter);
+                pending::<()>()
+            }))
+        };
+        let mut reads = [start_read(), start_read(), start_read()];
+        assert!(reads.iter_mut().all(|read| read.now_or_never().is_none()));
+        meters.lock()[0].record_chunk(LARGE_PAGE_BYTES + 1);
+        meters.lock()[1].record_message(LARGE_PAGE_BYTES + 1);
+        meters.lock()[2].record_chunk(LARGE_PAGE_BYTES);
+        let is_cancelled = reads.each_mut().map(|read| matches!(read.now_or_never(), Some(None)));
+        assert_eq!(is_cancelled, [false, true, false]);
+        assert!(matches!(start_read().now_or_never(), Some(None)));
+        drop(reads);
+        assert!(start_read().now_or_never().is_none());
+    }
 }
