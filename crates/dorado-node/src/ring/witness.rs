@@ -264,6 +264,7 @@ impl Ring {
             if let Some(id) = destination.peer {
                 let mut witness = self.witness.lock();
                 let key = shown.get_sort_key();
+                witness.answered_peers.insert(id);
                 witness.detector.handle_answer(id, key, is_current, self.runtime.now());
             }
         }

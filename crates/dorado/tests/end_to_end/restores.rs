@@ -358,3 +358,33 @@ async fn revocation_is_repeated_although_the_peers_have_one_that_the_ledger_lack
     cluster.run_dorado(&command).await.assert_success();
     assert_eq!(cluster.create_client(0).get_status().await.unwrap().revocation_count, 2);
 }
+
+/// As when virtual machines are suspended, and resume after their clones have run.
+#[tokio::test]
+async fn peers_in_their_first_process_catch_up_after_copies_have_run_in_their_place() {
+    const COPY_COUNT: usize = 6;
+    let cluster = Cluster::start(PEER_COUNT, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let mut records = generate_records("a", 5, 100);
+    cluster.write_all_fragments(13, &records).await;
+    for index in 0..COPY_COUNT {
+        let copy_path = cluster.get_path(&format!("peer-{}", PEER_COUNT + index));
+        send_signal(cluster.get_pid(index), rustix::process::Signal::STOP);
+        copy_directory(&cluster.get_peer(index).data_dir, &copy_path);
+    }
+    let join_address = cluster.get_listen_address(13);
+    let flags =
+        format!("--network cluster/network --join {join_address} {SHORT_FAILURE_TIMEOUT_FLAG}");
+    let copies =
+        Vec::from_iter((0..COPY_COUNT).map(|index| cluster.spawn_node(PEER_COUNT + index, &flags)));
+    let later_records = generate_records("b", 5, 100);
+    cluster.write_all_fragments(13, &later_records).await;
+    records.extend(later_records);
+    for copy in copies {
+        copy.stop_with_signal(rustix::process::Signal::TERM).await;
+    }
+    for index in 0..COPY_COUNT {
+        send_signal(cluster.get_pid(index), rustix::process::Signal::CONT);
+    }
+    cluster.write_all_fragments(13, &records).await;
+    wait_for_contents(&cluster, &records).await;
+}
