@@ -4,7 +4,10 @@ use dorado_node::{Node, NodeStatus, ScanEvent};
 use dorado_sim::LinkOptions;
 use futures::{StreamExt, future::join_all};
 
-use crate::fixture::*;
+use crate::{
+    fixture::*,
+    hotspots::{build_hotspot_options, partition_station},
+};
 
 const VALUE_BYTES: usize = 100_000;
 const SCAN_KEY_COUNT: usize = 10;
@@ -281,5 +284,32 @@ fn assert_only_the_first_page_is_refusable(lists_page_ends: bool) {
         );
         refusable_starts.dedup();
         assert_eq!(refusable_starts, [Key::default()]);
+    });
+}
+
+#[test]
+fn holders_cannot_refuse_the_listing_of_partitions_after_the_first_records() {
+    run_script(build_hotspot_options(), async |cluster| {
+        let writers = partition_station(cluster).await;
+        let reader = cluster.add_peer(LinkOptions::default());
+        block_placement(cluster, reader);
+        wait_until_ready(cluster, reader).await;
+        scan_all(cluster, reader).await;
+        let reads = record_requests(cluster, move |message, request| match request {
+            Request::Range(_, RangeRequest::ReadPage(read)) if message.source == reader => {
+                Some((read.query.clone(), read.priority.is_refusable()))
+            }
+            _ => None,
+        });
+        // The limit is reached only in the partitions, which follow an ordinary range.
+        let mut request = cluster.build_scan_request(KeyInterval::default());
+        request.limit = Some(1000);
+        let (_, summary) = cluster.scan(reader, request).await.unwrap();
+        assert_eq!(summary.missing, []);
+        let mut reads = std::mem::take(&mut *reads.lock());
+        reads.retain(|(query, _)| !query.interval.start.is_empty());
+        assert!(reads.iter().any(|(query, _)| !query.reads_values), "no partition was listed");
+        assert!(reads.iter().all(|(_, is_refusable)| !is_refusable));
+        writers.kill();
     });
 }

@@ -332,15 +332,15 @@ impl Scan {
             }
             let page_start = self.coordinator.runtime.now();
             let mut reads = self.plan_reads(&mut merge);
+            let unsent = remainder.as_ref().unwrap_or(&part);
             // Each partition would otherwise send several times its fraction of the values.
             if reads.len() > 1
                 && std::mem::take(&mut lists_first)
-                && let Some(span) = self.list_span(merge.clone(), &part).await
+                && let Some(span) = self.list_span(merge.clone(), unsent).await
             {
                 merge.narrow_reads(span);
                 reads = self.plan_reads(&mut merge);
             }
-            let unsent = remainder.as_ref().unwrap_or(&part);
             let page = match &reads[..] {
                 [(unread, Some(limit))] if unread.hashes == HashInterval::ALL && !keys_only => {
                     let read = self.read_limited_page(
@@ -379,13 +379,13 @@ impl Scan {
     async fn list_span(
         &self,
         mut merge: PartitionMerge<Record>,
-        part: &KeyInterval,
+        unsent: &KeyInterval,
     ) -> Option<KeyInterval> {
         let mut span: Option<KeyInterval> = None;
         while !merge.is_finished() {
             let reads = self.plan_reads(&mut merge);
             let Some(page) =
-                self.run_reads(&mut merge, reads, part, true, &self.create_progress()).await
+                self.run_reads(&mut merge, reads, unsent, true, &self.create_progress()).await
             else {
                 continue;
             };
@@ -539,34 +539,48 @@ impl Consumer {
         merge.take_page().expect("the page covers the merged interval")
     }
 
+    /// Returns the next page, or the reason of a refusal. The task of a refused read sends nothing more,
+    /// so every wait for a page must go through here.
+    async fn receive_unless_refused(&mut self) -> Result<Option<RecordPage>, String> {
+        match select(pin!(self.admission.refusal.wait()), self.pages.next()).await {
+            Either::Left((reason, _)) => Err(reason.clone()),
+            // A refused scan also ends its pages.
+            Either::Right((None, _)) => self.admission.refusal.get().cloned().map_or(Ok(None), Err),
+            Either::Right((page, _)) => Ok(page),
+        }
+    }
+
     /// Returns the first page of `remainder`. If that waits for memory for the whole timeout, the
     /// scan ends, and all of `remainder` is missing.
     async fn receive_further_page(&mut self, remainder: KeyInterval) -> Option<RecordPage> {
         self.unconsumed.send_replace(remainder.clone());
-        let Some(account) = &self.account else { return self.pages.next().await };
-        let overload = account.wait_for_overload(|| self.runtime.sleep(self.request.timeout));
-        if let Either::Left((page, _)) = select(self.pages.next(), pin!(overload)).await {
-            return page;
-        }
-        self.pages = stream::empty().boxed();
-        let reason = format!(
-            "this peer is overloaded: it is at its limit of {} bytes for reads in progress",
-            account.get_budget_bytes()
-        );
-        Some(create_failure(remainder, reason))
+        let (account, runtime) = (self.account.clone(), self.runtime.clone());
+        let timeout = self.request.timeout;
+        let overload = async {
+            let Some(account) = account else { return future::pending().await };
+            account.wait_for_overload(|| runtime.sleep(timeout)).await;
+            Err(format!(
+                "this peer is overloaded: it is at its limit of {} bytes for reads in progress",
+                account.get_budget_bytes()
+            ))
+        };
+        let result =
+            select(pin!(self.receive_unless_refused()), pin!(overload)).await.factor_first().0;
+        result.unwrap_or_else(|reason| self.end_scan(remainder, reason))
     }
 
     /// Returns the first page. If the scan is refused, that is a failure of its whole interval.
     async fn receive_first_page(&mut self) -> Option<RecordPage> {
-        let reason = match select(pin!(self.admission.refusal.wait()), self.pages.next()).await {
-            Either::Left((reason, _)) => reason,
-            // A refused scan also ends its pages.
-            Either::Right((None, _)) => self.admission.refusal.get()?,
-            Either::Right((page, _)) => return page,
-        };
+        self.receive_unless_refused().await.unwrap_or_else(|reason| {
+            self.summary.is_refused = true;
+            self.end_scan(self.request.interval.clone(), reason)
+        })
+    }
+
+    /// Cancels the reads, and returns the last page, in which `remainder` is missing.
+    fn end_scan(&mut self, remainder: KeyInterval, reason: String) -> Option<RecordPage> {
         self.pages = stream::empty().boxed();
-        self.summary.is_refused = true;
-        Some(create_failure(self.request.interval.clone(), reason))
+        Some(create_failure(remainder, reason))
     }
 
     async fn receive_page(&mut self) -> Option<RecordPage> {
