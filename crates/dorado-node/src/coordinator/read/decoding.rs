@@ -1,11 +1,10 @@
 //! Turns the merged answers of a quorum into records, and tracks those that still lack their value.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use dorado_core::{
     Entry, Key, KeyInterval, WriteId,
-    coverage::{MissingCause, MissingInterval},
     erasure::{Decoder, MAX_COLUMN_VALUE_BYTES},
     page::{Digest, PageQuery, is_whole_segment},
     page_decoder::{PageDecoder, decode_rows},
@@ -14,16 +13,13 @@ use dorado_core::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::partial_results::PartialResults;
+use super::{MAX_RESUMED_PAGE_BYTES, partial_results::PartialResults};
 use crate::{
     Record,
     quorum::{BlockFetch, FragmentSet, PendingGuard, Source, decode_values, fetch_fragments},
     ring::Ring,
     rpc::Operation,
 };
-
-/// The value bytes after which a page ends that is completed from an earlier attempt's fragments.
-const MAX_RESUMED_PAGE_BYTES: usize = 4 << 20;
 
 /// A record whose value is not known yet.
 pub struct UndecodedRow {
@@ -65,16 +61,21 @@ fn remove_marked<T>(items: &mut Vec<T>, is_marked: &[bool]) {
 
 impl DecodedPage {
     /// Decodes `merged`. With the `partial` results of an earlier attempt, it has only entries.
+    /// With `selected_keys`, it skips every other row.
     pub fn new(
         merged: MergedPage,
         query: &PageQuery,
         mut partial: Option<&mut PartialResults>,
+        selected_keys: Option<&BTreeSet<Key>>,
     ) -> DecodedPage {
         let mut page = DecodedPage { coverage: merged.coverage.clone(), ..DecodedPage::default() };
         page.records.reserve(merged.count_most_entries());
         let mut value_bytes = 0;
         let mut decoder = PageDecoder::new(merged, query.reads_values);
         for row in &mut decoder {
+            if selected_keys.is_some_and(|keys| !keys.contains(row.key)) {
+                continue;
+            }
             let Entry { version, value_length, is_tombstone, .. } = *row.entry;
             page.last_version = Some(version);
             if row.entry.is_copy || row.holders.len() < COMMIT_QUORUM {
@@ -190,29 +191,11 @@ impl DecodedPage {
         }
     }
 
-    /// Removes the records that have no value. Returns one missing interval for each run of them.
-    pub fn remove_undecoded_records(&mut self) -> Vec<MissingInterval> {
-        let is_adjacent = |first: &UndecodedRow, second: &UndecodedRow| {
-            first.record_index + 1 == second.record_index
-        };
-        let describe_run = |run: &[UndecodedRow]| {
-            let first = &run[0].fragments;
-            let last = &run[run.len() - 1].fragments;
-            MissingInterval {
-                interval: KeyInterval::from_key(&first.key)
-                    .extend(&KeyInterval::from_key(&last.key)),
-                cause: MissingCause::UnavailableValues,
-                reason: format!(
-                    "key {:?} is unavailable: {} fragments were returned, {DATA_FRAGMENT_COUNT} \
-                     intact ones are required",
-                    first.key,
-                    first.count_fragments()
-                ),
-            }
-        };
-        let missing = self.undecoded.chunk_by(is_adjacent).map(describe_run).collect();
-        let mut removed = self.undecoded.iter().map(|row| &row.fragments.key).peekable();
+    /// Removes the records that have no value, and returns their rows.
+    pub fn remove_undecoded_records(&mut self) -> Vec<UndecodedRow> {
+        let undecoded = std::mem::take(&mut self.undecoded);
+        let mut removed = undecoded.iter().map(|row| &row.fragments.key).peekable();
         self.records.retain(|record| removed.next_if(|key| **key == record.key).is_none());
-        missing
+        undecoded
     }
 }

@@ -1,11 +1,12 @@
 //! Reads one page of verified records. A get and every step of a scan go through here.
 //!
-//! [`Coordinator::read_page`] finds the range, and repeats [`page`] within a [`retry`] budget. The
-//! safety rules are in [`page`] and in [`dorado_core::read_quorum::ReadRule`]. The other modules
-//! only save time, traffic or memory.
+//! [`Coordinator::read_page`] finds the range, reads a [`page`], and completes its [`draft`] within
+//! a [`retry`] budget. The safety rules are in [`page`], [`draft`] and
+//! [`dorado_core::read_quorum::ReadRule`]. The other modules only save time, traffic or memory.
 
 mod cache;
 mod decoding;
+mod draft;
 mod page;
 mod page_memory;
 mod partial_results;
@@ -22,18 +23,37 @@ pub use statistics::ReadStatistics;
 use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
-    Direction, HashInterval, Key, KeyInterval, Rectangle,
+    Direction, HashInterval, Key, KeyInterval, Rectangle, SlotSet,
     overload::{Priority, WorkClass},
 };
 use dorado_net::{Progress, TrafficClass};
+use futures::{StreamExt, stream};
 
-use self::retry::{Retry, RetryBudget};
+use self::{
+    draft::PageDraft,
+    page::RereadContext,
+    partial_results::PartialResults,
+    retry::{MAX_READ_COUNT, RereadRound, RetryBudget},
+};
 use super::{Coordinator, WorkPermit};
 use crate::{
     MemoryAccount, Record, RequestError, ScanRequest,
     quorum::Superseded,
     rpc::{BlockingReason, Operation},
 };
+
+/// The value bytes after which a page ends that is completed from several reads.
+const MAX_RESUMED_PAGE_BYTES: usize = 4 << 20;
+/// The rereads of one page that run at a time.
+const CONCURRENT_REREAD_COUNT: usize = 32;
+
+/// Why a read has no result.
+enum ReadFailure {
+    /// Its first keys are in several partitions.
+    Partitioned,
+    /// The blocking reason of its operation has the cause.
+    Blocked,
+}
 
 /// Asks for the first page of a scan, among the keys with `hashes`.
 pub struct PageRequest<'a> {
@@ -141,51 +161,98 @@ impl Coordinator {
         let mut operation = Operation::new(&self.ring.rpc, TrafficClass::Foreground, timeout);
         operation.progress = request.progress.clone();
         operation.priority = request.priority;
-        let is_refused =
-            || matches!(operation.get_blocking_reason(), BlockingReason::Overload { .. });
-        let mut last_page = None;
-        let read_with_retries = async {
-            let mut budget = RetryBudget::new(self.runtime.now(), timeout);
-            let mut partial = None;
-            let mut miss_counts = Default::default();
-            loop {
-                let route = self.ring.find_route(&rectangle, direction, &operation).await;
-                if route.rectangle.hashes != request.hashes {
-                    return None;
-                }
-                let retry = match self
-                    .read_at_epoch(&route, request, &mut partial, &mut miss_counts, &operation)
-                    .await
-                {
-                    Ok(page) => {
-                        let previous = last_page.take();
-                        budget.handle_page(
-                            last_page.insert(page),
-                            previous.as_ref(),
-                            self.runtime.now(),
-                        )
-                    }
-                    Err(Superseded) if is_refused() => return Some(()),
-                    Err(Superseded) => budget.handle_epoch_change(),
-                };
-                match retry {
-                    None => return Some(()),
-                    Some(Retry::Resume) => {}
-                    Some(Retry::Restart) => partial = None,
-                    Some(Retry::ResumeAfter(delay)) => self.runtime.sleep(delay).await,
-                }
+        let mut budget = RetryBudget::new(self.runtime.now(), timeout);
+        let read = self.read_draft(request, None, RereadContext::default(), &operation);
+        let mut draft = match operation.run(read).await {
+            Ok(Ok(draft)) => draft,
+            Ok(Err(ReadFailure::Partitioned)) => return None,
+            _ if is_refused(&operation) => {
+                let reason = operation.get_blocking_reason();
+                let page = RecordPage::from_failure(rectangle.interval, reason);
+                return Some(RecordPage { is_refused: true, ..page });
+            }
+            _ => {
+                let interval = self.ring.get_directory().find_leading_part(&rectangle, direction);
+                return Some(RecordPage::from_failure(interval, operation.get_blocking_reason()));
             }
         };
-        let blocking_reason =
-            operation.run(read_with_retries).await.transpose()?.err().unwrap_or_default();
-        if is_refused() {
-            let page =
-                RecordPage::from_failure(rectangle.interval, operation.get_blocking_reason());
-            return Some(RecordPage { is_refused: true, ..page });
+        if !draft.unresolved.is_empty() {
+            // A refusal would discard what the holders have already sent.
+            operation.priority = Priority::HIGHEST;
+            let completion = self.complete_draft(&mut draft, &mut budget, request, &operation);
+            if let Ok(Err(ReadFailure::Partitioned)) = operation.run(completion).await {
+                return None;
+            }
         }
-        Some(last_page.unwrap_or_else(|| {
-            let interval = self.ring.get_directory().find_leading_part(&rectangle, direction);
-            RecordPage::from_failure(interval, blocking_reason)
-        }))
+        Some(draft.finish())
     }
+
+    /// Reads the first page of `request` once, at the first epoch that lasts long enough.
+    async fn read_draft(
+        self: &Arc<Self>,
+        request: &PageRequest<'_>,
+        mut partial: Option<PartialResults>,
+        context: RereadContext<'_>,
+        operation: &Operation,
+    ) -> Result<PageDraft, ReadFailure> {
+        let rectangle =
+            Rectangle { interval: request.scan.interval.clone(), hashes: request.hashes };
+        for _ in 0..MAX_READ_COUNT {
+            let route = self.ring.find_route(&rectangle, request.scan.direction, operation).await;
+            if route.rectangle.hashes != request.hashes {
+                return Err(ReadFailure::Partitioned);
+            }
+            match self.read_at_epoch(&route, request, &mut partial, context, operation).await {
+                Ok(draft) => return Ok(draft),
+                Err(Superseded) if is_refused(operation) => break,
+                Err(Superseded) => {}
+            }
+        }
+        Err(ReadFailure::Blocked)
+    }
+
+    /// Reads the unresolved keys of `draft` again, until none is left or `budget` ends.
+    async fn complete_draft(
+        self: &Arc<Self>,
+        draft: &mut PageDraft,
+        budget: &mut RetryBudget,
+        request: &PageRequest<'_>,
+        operation: &Operation,
+    ) -> Result<(), ReadFailure> {
+        let mut miss_counts = RereadContext::default().miss_counts;
+        let mut missed_slots = draft.missed_slots;
+        while let Some(RereadRound { delay, rereads }) =
+            budget.plan_round(draft, self.runtime.now())
+        {
+            for index in std::mem::replace(&mut missed_slots, SlotSet::EMPTY) {
+                miss_counts[index] += 1;
+            }
+            if !delay.is_zero() {
+                self.runtime.sleep(delay).await;
+            }
+            let reads = rereads.into_iter().map(|(reread, partial)| async move {
+                let interval = reread.interval.clone();
+                let scan = &ScanRequest { interval, limit: None, ..*request.scan };
+                let progress = request.progress.clone();
+                let request = PageRequest { scan, progress, range_end: None, ..*request };
+                let context = RereadContext { keys: Some(&reread.keys), miss_counts };
+                let result = self.read_draft(&request, partial, context, operation).await;
+                result.map(|other| (reread, other))
+            });
+            let mut reads =
+                stream::iter(Vec::from_iter(reads)).buffer_unordered(CONCURRENT_REREAD_COUNT);
+            while let Some((reread, other)) = reads.next().await.transpose()? {
+                missed_slots = missed_slots | other.missed_slots;
+                if draft.merge_reread(&reread, other) {
+                    budget.handle_progress(self.runtime.now());
+                    operation.progress.record_chunk();
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_refused(operation: &Operation) -> bool {
+    matches!(operation.get_blocking_reason(), BlockingReason::Overload { .. })
 }

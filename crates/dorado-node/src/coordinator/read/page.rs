@@ -5,7 +5,10 @@
 //! may come from anywhere, because the entry has its hash. If none is found, the key is reported
 //! missing: an older version is never a substitute.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use dorado_core::{
     Descriptor, Entry, HashInterval, Key, KeyInterval, Rectangle, SlotSet,
@@ -19,7 +22,12 @@ use dorado_core::{
 };
 use futures::future::try_join;
 
-use super::{PageRequest, RangeEnd, decoding::DecodedPage, partial_results::PartialResults};
+use super::{
+    PageRequest, RangeEnd,
+    decoding::DecodedPage,
+    draft::{PageDraft, UnresolvedKey},
+    partial_results::PartialResults,
+};
 use crate::{
     Record, ScanRequest,
     coordinator::Coordinator,
@@ -36,8 +44,6 @@ const PARTITIONED_PAGE_COUNT: f64 = 2.0;
 
 /// The fragments that a holder sends with its digests. More would let a slow link delay the quorum.
 const MAX_INLINE_FRAGMENT_BYTES: usize = 16 << 10;
-
-const DECLARED_LOSS_REASON: &str = "an operator declared the earlier data of this interval lost";
 
 /// The outcome for the first part of an interval.
 pub struct RecordPage {
@@ -79,6 +85,15 @@ impl RecordPage {
     }
 }
 
+/// What the earlier reads of a page have left for a reread.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RereadContext<'a> {
+    /// The keys that lack their result. It is `None` for the first read.
+    pub keys: Option<&'a BTreeSet<Key>>,
+    /// For each slot, the rounds in which its answer lacked a fragment that could not be fetched either.
+    pub miss_counts: [u32; SLOT_COUNT],
+}
+
 /// Returns the key and value bytes after which a page of the partition with `hashes` ends. A scan
 /// holds one page of every partition.
 pub(super) fn compute_byte_limit(hashes: HashInterval) -> usize {
@@ -87,29 +102,22 @@ pub(super) fn compute_byte_limit(hashes: HashInterval) -> usize {
 
 impl Coordinator {
     /// Reads the first page of `route`. `partial` has what an earlier attempt received, and is given
-    /// what this one receives if it does not complete the page. `miss_counts` has, for each slot, the
-    /// attempts in which its answer lacked a fragment that could not be fetched either.
+    /// what this one receives if its epoch ends.
     pub(super) async fn read_at_epoch(
         self: &Arc<Self>,
         route: &Route,
         request: &PageRequest<'_>,
         partial: &mut Option<PartialResults>,
-        miss_counts: &mut [u32; SLOT_COUNT],
+        context: RereadContext<'_>,
         operation: &Operation,
-    ) -> Result<RecordPage, Superseded> {
+    ) -> Result<PageDraft, Superseded> {
         let descriptor = &route.descriptor;
         let query = self.create_query(route, request.scan, partial.as_ref());
 
         // 1. Ten synced holders answer at this epoch. The page covers only what all of them cover.
         let options = PageOptions {
             own_page: partial.as_ref().and_then(|partial| partial.entries.clone()),
-            ..self.choose_page_options(
-                descriptor,
-                &query,
-                request.uses_caches,
-                miss_counts,
-                operation,
-            )
+            ..self.choose_page_options(descriptor, &query, request.uses_caches, context, operation)
         };
         let ranked_slots = options.fragment_limit.map(|_| options.ranked_slots.clone());
         let is_later_page =
@@ -142,10 +150,11 @@ impl Coordinator {
 
         // 2. Each key has its highest version among them, and only a value with the hash of that version.
         let merged = answers.merge_pages(quorum, &query.interval, query.direction);
-        let mut page = DecodedPage::new(merged, &query, partial.as_mut());
-        self.insert_known_values(&mut page, &answers, partial.take(), request.uses_caches);
-        let is_cached =
-            request.uses_caches && (requests_caching || self.config.read_cache_bytes.is_some());
+        let mut page = DecodedPage::new(merged, &query, partial.take().as_mut(), context.keys);
+        self.insert_known_values(&mut page, &answers, request.uses_caches);
+        let is_cached = request.uses_caches
+            && context.keys.is_none()
+            && (requests_caching || self.config.read_cache_bytes.is_some());
         let answers = (is_cached || !page.undecoded.is_empty()).then_some(answers);
         if let Some(range_end) = request.range_end
             && page.coverage == route.rectangle.interval
@@ -161,14 +170,10 @@ impl Coordinator {
         let commit_entries = async {
             let registers = Registers { ring: &self.ring, route, operation };
             let chosen = registers.decide_entries(&uncommitted, READ_QUORUM).await?;
-            let mut pairs = chosen.iter().zip(&uncommitted);
-            // If a competing write was chosen instead, the page is read again, as after an epoch change.
-            match pairs
-                .all(|(chosen, (_, entry))| confirms_read(chosen, entry, &descriptor.counters))
-            {
-                true => Ok(()),
-                false => Err(Superseded),
-            }
+            let pairs = uncommitted.iter().zip(chosen);
+            let preempted = pairs
+                .filter(|((_, entry), chosen)| !confirms_read(chosen, entry, &descriptor.counters));
+            Ok::<_, Superseded>(Vec::from_iter(preempted.map(|(row, _)| row.clone())))
         };
         let fetch_values = async {
             if !page.undecoded.is_empty() {
@@ -192,16 +197,25 @@ impl Coordinator {
             }
             Ok(())
         };
-        try_join(commit_entries, fetch_values).await?;
+        let (preempted, ()) = try_join(commit_entries, fetch_values).await?;
 
-        // 4. A key without a verified value is missing.
-        let mut missing = page.remove_undecoded_records();
-        let undecoded = std::mem::take(&mut page.undecoded);
-        let unavailable: BTreeMap<_, _> =
-            undecoded.iter().map(|row| (row.fragments.key.clone(), row.entry)).collect();
-        for index in quorum {
-            let has_miss = undecoded.iter().any(|row| row.fragments.fragments[index].is_none());
-            miss_counts[index] += u32::from(has_miss);
+        // 4. A key is unresolved without a verified value, or if a competing write was chosen instead.
+        let mut unresolved = BTreeMap::new();
+        let mut missed_slots = SlotSet::EMPTY;
+        for row in page.remove_undecoded_records() {
+            missed_slots = missed_slots
+                | quorum
+                    & SlotSet::from_predicate(|index| row.fragments.fragments[index].is_none());
+            let key = row.fragments.key.clone();
+            unresolved.insert(key, UnresolvedKey::from_fragments(row.entry, row.fragments));
+        }
+        let entries = (answers.as_ref().filter(|_| !unresolved.is_empty()))
+            .and_then(|answers| quorum.into_iter().find_map(|index| answers.list_entries(index)));
+        if !preempted.is_empty() {
+            for (key, entry) in preempted {
+                unresolved.insert(key, UnresolvedKey::from_preempted_entry(entry));
+            }
+            page.records.retain(|record| !unresolved.contains_key(&record.key));
         }
 
         // 5. While a loss is open, any key without an entry may have had a value, and is missing too. So is
@@ -209,21 +223,8 @@ impl Coordinator {
         let has_entry = page.last_version.is_some_and(|last| !descriptor.is_provisional(last));
         let has_all_entries = page.coverage == KeyInterval::from_key(&page.coverage.start)
             && (has_entry || descriptor.cutoffs.is_expired(&page.coverage.start));
-        if descriptor.has_open_loss && !has_all_entries {
-            missing = vec![MissingInterval {
-                interval: page.coverage.clone(),
-                cause: MissingCause::DeclaredLoss,
-                reason: DECLARED_LOSS_REASON.into(),
-            }];
-        }
+        let has_open_loss = descriptor.has_open_loss && !has_all_entries;
 
-        if !undecoded.is_empty() {
-            let sets = undecoded.into_iter().map(|row| row.fragments).collect();
-            *partial = PartialResults::from_page(page.coverage.clone(), &page.records, sets);
-            if let Some((partial, answers)) = partial.as_mut().zip(answers.as_ref()) {
-                partial.entries = quorum.into_iter().find_map(|index| answers.list_entries(index));
-            }
-        }
         if let Some(answers) = answers.filter(|_| is_cached && !request.scan.keys_only) {
             let segments = answers.into_segments();
             if !holders.get_omitting_slots().is_empty() {
@@ -239,17 +240,19 @@ impl Coordinator {
             }
         }
         let provisional = page.records.extract_if(.., |x| descriptor.is_provisional(x.version));
-        Ok(RecordPage {
+        let page = RecordPage {
             expired_before_s: (descriptor.cutoffs)
                 .find_highest_cutoff_s(&page.coverage.start, |key| page.coverage.ends_after(key)),
             provisional_keys: provisional.map(|record| record.key).collect(),
             visited: page.coverage,
             records: page.records,
-            missing,
-            unavailable,
+            missing: Vec::new(),
+            unavailable: BTreeMap::new(),
             closed_losses: descriptor.closed_losses.clone(),
             is_refused: false,
-        })
+        };
+        let direction = query.direction;
+        Ok(PageDraft { page, direction, unresolved, has_open_loss, missed_slots, entries })
     }
 
     fn create_query(
@@ -278,7 +281,7 @@ impl Coordinator {
         descriptor: &Descriptor,
         query: &PageQuery,
         uses_caches: bool,
-        miss_counts: &[u32; SLOT_COUNT],
+        RereadContext { keys, miss_counts }: RereadContext<'_>,
         operation: &Operation,
     ) -> PageOptions {
         let is_network_bound = self.read_statistics.is_network_bound();
@@ -299,10 +302,7 @@ impl Coordinator {
             let is_slow = slow_slots.is_some_and(|slots| slots.contains(index));
             (miss_counts[index], is_slow, avoids_parity && index >= DATA_FRAGMENT_COUNT)
         };
-        let fetches_blocks = is_network_bound
-            && is_scan
-            && query.reads_values
-            && miss_counts.iter().all(|count| *count == 0);
+        let fetches_blocks = is_network_bound && is_scan && query.reads_values && keys.is_none();
         // Busy holders admit pages by their backlog, in which later requests for blocks would not count.
         let get_fragment_limit = || match slow_slots.is_some()
             || self.source_speeds.are_uplinks_busy(descriptor, self.runtime.now())
@@ -321,21 +321,14 @@ impl Coordinator {
     }
 
     /// Completes the records whose verified values this peer already has.
-    fn insert_known_values(
-        &self,
-        page: &mut DecodedPage,
-        answers: &Answers,
-        mut partial: Option<PartialResults>,
-        uses_caches: bool,
-    ) {
+    fn insert_known_values(&self, page: &mut DecodedPage, answers: &Answers, uses_caches: bool) {
         if page.undecoded.is_empty() {
             return;
         }
         let segment_values = answers.index_cached_values();
         let cache = uses_caches.then(|| self.cache.lock());
         page.insert_values(|key, write_id| {
-            (partial.as_mut().and_then(|partial| partial.take_value(key, write_id)))
-                .or_else(|| segment_values.get(&(key, write_id)).cloned())
+            (segment_values.get(&(key, write_id)).cloned())
                 .or_else(|| cache.as_ref()?.find_value(key, write_id))
         });
     }

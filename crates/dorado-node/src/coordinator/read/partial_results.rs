@@ -5,20 +5,15 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use dorado_core::{
     Entry, Key, KeyInterval, WriteId,
     page::{Page, PageQuery},
-    quorum::DATA_FRAGMENT_COUNT,
 };
 
-use crate::{
-    Record,
-    quorum::{FragmentSet, PartialAnswers},
-};
+use crate::quorum::{FragmentSet, PartialAnswers};
 
 /// Fewer bytes take less time to send again than the extra round trip does.
-const MIN_BYTES: usize = 256 << 10;
+pub const MIN_KEPT_BYTES: usize = 256 << 10;
 
 pub struct PartialResults {
     /// The keys that the answers covered.
@@ -26,10 +21,14 @@ pub struct PartialResults {
     /// The entries of one answer, which the next attempt is not sent again.
     pub entries: Option<Page>,
     sets: BTreeMap<(Key, WriteId), FragmentSet>,
-    values: BTreeMap<(Key, WriteId), Bytes>,
 }
 
 impl PartialResults {
+    pub fn new(coverage: KeyInterval, entries: Option<Page>, sets: Vec<FragmentSet>) -> Self {
+        let sets = sets.into_iter().map(|set| ((set.key.clone(), set.write_id), set)).collect();
+        PartialResults { coverage, entries, sets }
+    }
+
     /// Returns the fragments in the answers to `query`, if they are worth keeping.
     pub fn from_answers(
         PartialAnswers(answers): PartialAnswers,
@@ -38,45 +37,13 @@ impl PartialResults {
         let slots = Some(answers.get_resolved_slots()).filter(|slots| !slots.is_empty())?;
         let merged = answers.merge_pages(slots, &query.interval, query.direction);
         let coverage = merged.coverage.clone();
-        let mut sets = BTreeMap::new();
-        let mut byte_count = 0;
+        let (mut sets, mut byte_count) = (Vec::new(), 0);
         for row in merged {
             let set = FragmentSet::from_slices(row.key, row.entry, &row.fragments);
             byte_count += set.count_fragments() * set.length;
-            sets.insert((set.key.clone(), set.write_id), set);
+            sets.push(set);
         }
-        (byte_count >= MIN_BYTES).then_some(PartialResults {
-            coverage,
-            entries: None,
-            sets,
-            values: BTreeMap::new(),
-        })
-    }
-
-    /// Returns the verified `records` of a page and the `sets` of its undecoded ones, if they are worth
-    /// keeping.
-    pub fn from_page(
-        coverage: KeyInterval,
-        records: &[Record],
-        mut sets: Vec<FragmentSet>,
-    ) -> Option<Self> {
-        // A set that has enough fragments and fails its hash is fetched anew.
-        sets.retain(|set| set.count_fragments() < DATA_FRAGMENT_COUNT);
-        let byte_count = records.iter().map(|record| record.value.len()).sum::<usize>()
-            + sets.iter().map(|set| set.count_fragments() * set.length).sum::<usize>();
-        let index_value =
-            |record: &Record| ((record.key.clone(), record.version.write_id), record.value.clone());
-        (byte_count >= MIN_BYTES).then(|| PartialResults {
-            coverage,
-            entries: None,
-            sets: sets.into_iter().map(|set| ((set.key.clone(), set.write_id), set)).collect(),
-            values: records.iter().map(index_value).collect(),
-        })
-    }
-
-    /// Returns the verified value of a write, if it was kept.
-    pub fn take_value(&mut self, key: &Key, write_id: WriteId) -> Option<Bytes> {
-        self.values.remove(&(key.clone(), write_id))
+        (byte_count >= MIN_KEPT_BYTES).then(|| PartialResults::new(coverage, None, sets))
     }
 
     /// Returns the fragments of `entry` that were kept.
