@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
     Direction, KeyInterval, Rectangle,
-    quorum::{DATA_FRAGMENT_COUNT, STORE_QUORUM, SYNC_QUORUM},
+    quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT, STORE_QUORUM, SYNC_QUORUM},
     survey::RangeHealth,
 };
 use dorado_runtime::{Instant, Runtime};
@@ -43,16 +43,24 @@ pub async fn salvage_failed_store(
         true => range.synced_count >= SYNC_QUORUM,
         false => range.synced_count >= STORE_QUORUM && range.complete_count >= DATA_FRAGMENT_COUNT,
     };
-    if let Err(reason) = check_ranges(failed, &plan, has_enough_holders).await {
-        return Err(StoreError::Unreadable(format!(
+    let describe_refusal = |reason| {
+        StoreError::Unreadable(format!(
             "{}. The data is kept, because {reason}. If that does not change and the errors are \
              permanent, stop this peer and run `dorado salvage`",
             plan.finding
-        )));
-    }
+        ))
+    };
+    let complete_count =
+        check_ranges(failed, &plan, has_enough_holders).await.map_err(describe_refusal)?;
+    // The other holders have a whole loss budget left, even if this one never gets its data back.
+    let policy = match complete_count >= STORE_QUORUM {
+        true => ReadErrorPolicy::QuarantineWithinLimit,
+        false => ReadErrorPolicy::Quarantine,
+    };
     let Environment { file_system, runtime, .. } = environment.clone();
     let options = failed.ring.config.store.clone();
-    environment.runtime.run_blocking(move || plan.apply(file_system, &*runtime, &options)).await
+    let apply_plan = move || plan.apply(file_system, &*runtime, &options, policy);
+    environment.runtime.run_blocking(apply_plan).await
 }
 
 /// Returns the keys whose entries `plan` may drop.
@@ -75,18 +83,21 @@ fn list_affected_rectangles(failed: &Peer, plan: &SalvagePlan) -> Vec<Rectangle>
     rectangles
 }
 
-/// Surveys the ranges that `plan` affects. Describes the first that fails `has_enough_holders`.
+/// Surveys the ranges that `plan` affects. Returns their least number of complete holders, or describes the
+/// first that fails `has_enough_holders`.
 async fn check_ranges(
     failed: &Peer,
     plan: &SalvagePlan,
     has_enough_holders: impl Fn(&RangeState) -> bool,
-) -> Result<(), String> {
+) -> Result<usize, String> {
+    let mut min_complete_count = SLOT_COUNT;
     let timeout = failed.rpc.timing.failure_timeout;
     let mut pending = list_affected_rectangles(failed, plan);
     while let Some(rectangle) = pending.pop() {
         let survey = failed.coordinator.survey_first_range(&rectangle, Direction::Forward, timeout);
         match survey.await {
             Ok(range) if has_enough_holders(&range) => {
+                min_complete_count = min_complete_count.min(range.complete_count);
                 pending.extend(rectangle.subtract(&range.rectangle))
             }
             Ok(RangeState { rectangle, synced_count, complete_count, .. }) => {
@@ -100,7 +111,7 @@ async fn check_ranges(
             }
         }
     }
-    Ok(())
+    Ok(min_complete_count)
 }
 
 /// Salvages the store of a stopped peer whatever its ranges need, and quarantines its unreadable files.

@@ -28,6 +28,8 @@ pub(crate) enum RowChange {
     Put(Row),
     /// Moves the fragment at this location to the end of the log, if the row still refers to it.
     Relocate(Location, Bytes),
+    /// Adds a fragment whose data is still at this location, in a quarantined log file.
+    Reattach(FragmentInfo, Location),
 }
 
 impl WriteBatch {
@@ -104,6 +106,12 @@ impl EncodedBatch {
                     Some(body)
                 }
                 RowChange::Relocate(source, data) => encoded.encode_move(current, *source, data),
+                RowChange::Reattach(info, location) => {
+                    let mut body = current;
+                    body.fragments.push((*info, Payload::Logged(*location)));
+                    encoded.class = encoded.class.max(batch.space_class);
+                    Some(body.encode())
+                }
             };
             row.body = body.or(row.body.take());
         }

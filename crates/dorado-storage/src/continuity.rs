@@ -139,24 +139,31 @@ impl Mark {
     }
 
     /// Returns true if the files with these stamps are not the ones that this mark was written for.
-    fn is_copy(&self, mark: FileStamp, anchor: Option<FileStamp>) -> bool {
+    /// `has_position` says that a position follows the header of the mark file.
+    fn is_copy(&self, mark: FileStamp, has_position: bool, anchor: Option<FileStamp>) -> bool {
+        let has_reserved_blocks = |stamp: FileStamp| stamp.allocated_bytes >= RESERVED_BYTES;
+        // The anchor is empty, so it shows whether the file system keeps reserved blocks.
+        let keeps_reserved_blocks = anchor.is_some_and(has_reserved_blocks);
         let is_replaced = |recorded: Option<i64>, stamp: FileStamp| {
-            recorded.zip(stamp.birth_time_ns).is_some_and(|(recorded, found)| recorded != found)
+            let Some((recorded, found)) = recorded.zip(stamp.birth_time_ns) else { return false };
+            // Older btrfs leaves any birth time in a file that it recovers from its log after a power loss.
+            let is_recovered = keeps_reserved_blocks
+                && has_reserved_blocks(stamp)
+                && !(recorded..=stamp.change_time_ns).contains(&found);
+            recorded != found && !is_recovered
         };
         let is_overwritten = |expected_change_time_ns: i64, stamp: FileStamp| {
-            stamp.change_time_ns != expected_change_time_ns
-                && stamp.allocated_bytes < RESERVED_BYTES
+            stamp.change_time_ns != expected_change_time_ns && !has_reserved_blocks(stamp)
         };
         let anchor = anchor.filter(|_| self.anchor_change_time_ns != 0);
-        // A write sets both times of the mark file. A copy that preserves times sets only one.
+        // A write sets both times of the mark file. A copy that preserves times sets only one, and so does
+        // the rename of a new file, whose times are therefore no evidence until its first append.
         is_replaced(self.mark_birth_time_ns, mark)
-            || is_overwritten(mark.modification_time_ns, mark)
+            || has_position && is_overwritten(mark.modification_time_ns, mark)
             || anchor.is_some_and(|anchor| {
                 is_replaced(self.anchor_birth_time_ns, anchor)
                     || is_overwritten(self.anchor_change_time_ns, anchor)
-                    // The anchor shows that the file system keeps reserved blocks.
-                    || mark.allocated_bytes < RESERVED_BYTES
-                        && anchor.allocated_bytes >= RESERVED_BYTES
+                    || keeps_reserved_blocks && !has_reserved_blocks(mark)
             })
     }
 }
@@ -264,8 +271,9 @@ impl MarkWriter {
             .is_some_and(|(recorded, found)| recorded.0 != found.0 && recorded.1 != found.1);
         let is_on_another_machine =
             mark.machine.differs_from(files.file_system.get_machine_identity());
-        evidence.is_copy =
-            mark.is_copy(stamp, anchor) || is_mounted_elsewhere || is_on_another_machine;
+        evidence.is_copy = mark.is_copy(stamp, contents.len() > 2 * MARK_BYTES, anchor)
+            || is_mounted_elsewhere
+            || is_on_another_machine;
         if !evidence.is_copy {
             let length = contents.len().next_multiple_of(POSITION_BYTES);
             writer.current = Some(MarkFile { file, mark, length });
@@ -306,6 +314,7 @@ impl MarkWriter {
         // Without a mark file of its own, the next start takes the store for a copy.
         let Some(current) = &mut self.current else { return Ok(()) };
         let entry = current.mark.encode_position(position);
+        let is_first_position = current.length == 2 * MARK_BYTES;
         // After the rename of a new file, this write also makes its two times equal again.
         let appended = match has_space(current) {
             true => current.file.write_at(current.length as u64, &entry),
@@ -319,7 +328,7 @@ impl MarkWriter {
         };
         result.add_context("write", MARK_NAME)?;
         // An inherited file may lack the position of the last page, if its process was killed.
-        if must_sync || self.is_inherited {
+        if must_sync || self.is_inherited || is_first_position {
             files.count_syncs(1);
             current.file.sync().add_context("write", MARK_NAME)?;
         }
@@ -370,5 +379,32 @@ impl MarkWriter {
         self.has_current_mark.store(true, Relaxed);
         // A backup by hard links still has the replaced file, which must not stay valid there.
         replaced.map_or(Ok(()), |replaced| replaced.file.set_length(0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn implausible_birth_time_is_evidence_only_without_reserved_blocks() {
+        let create_stamp = |birth_time_ns, allocated_bytes| FileStamp {
+            birth_time_ns: Some(birth_time_ns),
+            change_time_ns: 200,
+            modification_time_ns: 200,
+            allocated_bytes,
+        };
+        for (birth_time_ns, allocated_bytes, expected) in [
+            (0, RESERVED_BYTES, false),
+            (i64::MAX, RESERVED_BYTES, false),
+            (150, RESERVED_BYTES, true),
+            (0, 0, true),
+        ] {
+            let original = create_stamp(100, allocated_bytes);
+            let mark = Mark::new(1, LogPosition::default(), original, original);
+            let found = create_stamp(birth_time_ns, allocated_bytes);
+            assert_eq!(mark.is_copy(found, true, Some(original)), expected, "{found:?}");
+            assert_eq!(mark.is_copy(original, true, Some(found)), expected, "{found:?}");
+        }
     }
 }

@@ -55,10 +55,10 @@ impl Header {
         })
     }
 
-    /// Returns the salt for which `data` starts with the intact first header of this log file.
-    pub fn recover_salt(data: &[u8], log_file_id: u64) -> Option<u64> {
+    /// Returns the salt for which `data` starts with an intact header at `offset` of this log file.
+    pub fn recover_salt(data: &[u8], log_file_id: u64, offset: u64) -> Option<u64> {
         let tag = *data.first_chunk()?;
-        let salt = u64::from_le_bytes(compute_tag(u64::from_le_bytes(tag), log_file_id, 0));
+        let salt = u64::from_le_bytes(compute_tag(u64::from_le_bytes(tag), log_file_id, offset));
         Header::decode(data, tag).map(|_| salt)
     }
 

@@ -36,6 +36,7 @@ mod recovery;
 mod replay;
 mod reserve;
 mod reserving_file_system;
+mod restoration;
 mod row;
 mod salvage;
 mod scan;

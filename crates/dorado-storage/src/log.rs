@@ -18,7 +18,7 @@ use crate::{
     error::{IoContext, Result, is_out_of_space},
     files::{FileId, Files, PAGE_BYTES},
     frame::{Frame, HEADER_BYTES, Header, compute_tag},
-    last_page::is_damage_evident,
+    last_page::{FILLER_BYTE, is_damage_evident},
 };
 
 /// The position at which the next frame starts.
@@ -224,11 +224,11 @@ impl LogWriter {
         let end = frame.offset + frame.get_length();
         let page_bytes = files.file_system.get_atomic_write_bytes();
         let extends_file = end + HEADER_BYTES > self.file_bytes;
-        let is_evident = is_damage_evident(&self.tail_page, frame.offset, end, page_bytes);
+        let mut contents = if end > frame.offset { frame.encode(self.salt) } else { Vec::new() };
+        let is_evident = is_damage_evident(&self.tail_page, frame.offset, &contents, page_bytes);
         if end > frame.offset {
-            let mut contents = frame.encode(self.salt);
             if extends_file {
-                // A sync that changes no file metadata is faster, so zeros are written ahead,
+                // A sync that changes no file metadata is faster, so filler is written ahead,
                 // unless frames are so large that few would benefit.
                 let preallocation_bytes = self.options.get_preallocation_bytes();
                 let should_preallocate = frame.get_length() < preallocation_bytes / 4
@@ -237,10 +237,12 @@ impl LogWriter {
                 self.file_bytes =
                     min_bytes + if should_preallocate { preallocation_bytes } else { 0 };
                 // No frame within one page then extends a preallocated file.
-                if page_bytes > HEADER_BYTES {
+                let has_atomic_pages = page_bytes > HEADER_BYTES;
+                if has_atomic_pages {
                     self.file_bytes = min_bytes.max(self.file_bytes - self.file_bytes % page_bytes);
                 }
-                contents.resize((self.file_bytes - frame.offset) as usize, 0);
+                let filler = if has_atomic_pages { FILLER_BYTE } else { 0 };
+                contents.resize((self.file_bytes - frame.offset) as usize, filler);
             }
             self.write_at_tail(frame.offset, &contents).add_context("write", id)?;
             files.sync_file(id, &*self.file)?;
@@ -251,7 +253,7 @@ impl LogWriter {
         }
         let Frame { log_file_id, previous_log_file_end, .. } = *frame;
         self.tail = LogTail { log_file_id, offset: end, previous_log_file_end };
-        // The preallocated zeros may have taken their space from the reserve.
+        // The preallocation may have taken its space from the reserve.
         if files.reserve.is_disk_exhausted.load(Relaxed) && self.file_bytes > end + HEADER_BYTES {
             self.trim_log_file()?;
         }

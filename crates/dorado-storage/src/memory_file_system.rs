@@ -63,6 +63,9 @@ struct Inode {
     handle_count: usize,
     /// The time from its birth to its last change. The clock counts the creations of inodes.
     modification_age_ns: i64,
+    /// Its length when it was last renamed. Until that changes, its change time is after its modification
+    /// time: the times of a write become durable only together with a new length.
+    renamed_length: Option<usize>,
     /// An unreadable offset, and the real time that a read of it takes to fail.
     bad_sector: Option<(usize, Duration)>,
     /// Reads that end after this offset fail at once.
@@ -495,6 +498,8 @@ impl FileSystem for MemoryFileSystem {
     fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
         let mut disk = self.begin_operation()?;
         let inode_id = disk.find_inode_id(source)?;
+        let inode = disk.get_inode(inode_id);
+        inode.renamed_length = Some(inode.contents.len());
         disk.change_name(inode_id, Some(source), Some(target));
         Ok(())
     }
@@ -604,11 +609,13 @@ impl File for MemoryFile {
     fn get_stamp(&self) -> io::Result<FileStamp> {
         let mut disk = self.begin_operation()?;
         let birth_time_ns = disk.birth_time_offset_ns + self.inode_id as i64;
-        let change_time_ns = birth_time_ns + disk.get_inode(self.inode_id).modification_age_ns;
+        let inode = disk.get_inode(self.inode_id);
+        let modification_time_ns = birth_time_ns + inode.modification_age_ns;
+        let is_renamed = inode.renamed_length == Some(inode.contents.len());
         Ok(FileStamp {
             birth_time_ns: Some(birth_time_ns),
-            change_time_ns,
-            modification_time_ns: change_time_ns,
+            change_time_ns: modification_time_ns + i64::from(is_renamed),
+            modification_time_ns,
             allocated_bytes: 0,
         })
     }

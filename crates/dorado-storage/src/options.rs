@@ -77,7 +77,7 @@ impl StoreOptions {
         length.next_multiple_of(self.allocation_unit_bytes)
     }
 
-    /// Returns how many zeros are written ahead of the end of the log.
+    /// Returns how many bytes are written ahead of the end of the log.
     pub(crate) fn get_preallocation_bytes(&self) -> u64 {
         self.memtable_bytes / 16
     }

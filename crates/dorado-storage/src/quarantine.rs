@@ -3,30 +3,16 @@
 //! A salvage renames such a table before it replaces it. A log file keeps its name, since rows may still
 //! refer to it, and a metadata record prevents its removal. That record is durable no later than the
 //! change that drops the references. The frames of a log file name the key of each of its fragments, so
-//! either kind of file can be read without any other.
-//!
-//! Only fragments return to the rows. An entry could undo a delete whose tombstone is purged, whereas a
-//! fragment has no effect without an entry of its write.
+//! either kind of file can be read without any other, which [`crate::restoration`] does.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::atomic::Ordering::Relaxed,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
-use dorado_core::{FragmentInfo, Key};
 
 use crate::{
-    Fragment, Metadata, Row, SpaceClass, Store, WriteBatch,
-    body::{Body, Payload},
-    codec::compute_checksum,
-    error::{IoContext, Result, catch_damage},
+    Metadata, Store, WriteBatch,
+    error::{IoContext, Result},
     files::{FileId, Files, Listing},
-    frame::Record,
-    manifest::Manifest,
-    replay::replay_intact_frames,
-    table_repair::visit_leading_rows,
 };
 
 /// Followed by the name of a log file. The value is the Unix time in milliseconds, as a little-endian u64.
@@ -39,23 +25,18 @@ const TABLE_SUFFIX: &str = ".quarantine";
 pub enum ReadErrorPolicy {
     /// It fails with [`StoreError::Unreadable`](crate::StoreError::Unreadable), and changes nothing.
     Refuse,
-    /// It continues, and keeps the affected files for [`Store::restore_quarantined_fragments`].
+    /// It continues, and keeps the affected files for [`Store::restore_quarantined_fragments`]. It fails
+    /// like `Refuse` if the storage limit has no room for those beside their replacements.
     Quarantine,
+    /// The same for data that other peers can rebuild: it drops the tables for which there is no room.
+    QuarantineWithinLimit,
 }
 
 #[derive(Clone)]
-struct QuarantinedFile {
-    id: FileId,
-    name: String,
-    start_unix_time: Duration,
-}
-
-/// What a quarantined file can add to the store.
-struct Restoration {
-    /// The current rows, with the fragments that they lack.
-    rows: Vec<(Key, Row)>,
-    /// True if the file had no read error.
-    is_complete: bool,
+pub struct QuarantinedFile {
+    pub id: FileId,
+    pub name: String,
+    pub start_unix_time: Duration,
 }
 
 fn get_record_name(log_file_id: u64) -> Vec<u8> {
@@ -129,48 +110,8 @@ fn list_log_files(metadata: &Metadata) -> impl Iterator<Item = QuarantinedFile> 
     })
 }
 
-fn is_same_fragment(left: &FragmentInfo, right: &FragmentInfo) -> bool {
-    (left.write_id, left.index) == (right.write_id, right.index)
-}
-
-/// Returns the intact fragments whose data is in the `contents` of the file `id`.
-fn extract_fragments(
-    files: &Files,
-    id: FileId,
-    contents: &[u8],
-) -> Result<BTreeMap<Key, Vec<Fragment>>> {
-    let mut rows = BTreeMap::<Key, Vec<Fragment>>::new();
-    let mut add_row = |key: &[u8], body: &[u8]| {
-        for (info, payload) in Body::decode(body)?.fragments {
-            let data = match payload {
-                Payload::Inline(data) => Some(data),
-                Payload::Logged(location) if FileId::LogFile(location.log_file_id) != id => None,
-                Payload::Logged(location) => (contents.get(location.offset as usize..))
-                    .and_then(|rest| rest.get(..info.length as usize))
-                    .filter(|data| compute_checksum(data) == location.checksum),
-            };
-            let Some(data) = data else { continue };
-            let fragments = rows.entry(key.into()).or_default();
-            fragments.retain(|earlier| !is_same_fragment(&earlier.info, &info));
-            fragments.push(Fragment { info, data: Some(Bytes::copy_from_slice(data)) });
-        }
-        Ok(())
-    };
-    match id {
-        FileId::Table(table_id) => visit_leading_rows(table_id, contents, &mut add_row)?,
-        FileId::LogFile(log_file_id) => {
-            let salt = Manifest::decode(&files.read_manifest()?)?.salt;
-            replay_intact_frames(contents, salt, log_file_id, &mut |record| match record {
-                Record::Row { key, body } => add_row(key, body),
-                Record::Metadata { .. } => Ok(()),
-            })?
-        }
-    }
-    Ok(rows)
-}
-
 impl Store {
-    fn list_quarantined_files(&self) -> Result<Vec<QuarantinedFile>> {
+    pub(crate) fn list_quarantined_files(&self) -> Result<Vec<QuarantinedFile>> {
         let listing = self.engine.files.list_files()?;
         let state = self.engine.state.read();
         Ok(list_tables(&listing).chain(list_log_files(&state.metadata)).collect())
@@ -195,31 +136,8 @@ impl Store {
         }
     }
 
-    fn plan_restoration(&self, file: &QuarantinedFile) -> Result<Restoration> {
-        let files = &self.engine.files;
-        if !files.list_files()?.contains_key(&file.name) {
-            return Ok(Restoration { rows: Vec::new(), is_complete: true });
-        }
-        let contents = files.read_partially_by_name(&file.name)?;
-        let mut rows = Vec::new();
-        for (key, mut fragments) in extract_fragments(files, file.id, &contents.bytes)? {
-            let mut row = self.read_row(&key, |row| row.to_row())?.unwrap_or_default();
-            // A file with a bad sector is read repeatedly, so its garbage must not return.
-            fragments.retain(|Fragment { info, .. }| {
-                let is_current =
-                    row.entry.is_some_and(|entry| entry.version.write_id == info.write_id);
-                (is_current || contents.is_complete)
-                    && row.fragments.iter().all(|stored| !is_same_fragment(&stored.info, info))
-            });
-            if !fragments.is_empty() {
-                row.fragments.extend(fragments);
-                rows.push((key, row));
-            }
-        }
-        Ok(Restoration { rows, is_complete: contents.is_complete })
-    }
-
-    fn release_file(&self, file: &QuarantinedFile) -> Result<()> {
+    /// Removes a table, or lets the next flush remove a log file that no row refers to.
+    pub(crate) fn release_file(&self, file: &QuarantinedFile) -> Result<()> {
         let files = &self.engine.files;
         files.forget_read_error(&file.name);
         if let FileId::LogFile(id) = file.id {
@@ -231,44 +149,5 @@ impl Store {
         files.remove_file_by_name(&file.name)?;
         self.engine.state.read().file_bytes.fetch_sub(length, Relaxed);
         Ok(())
-    }
-
-    /// Reads the quarantined files on the calling thread. Returns true if one has fragments for
-    /// [`Store::restore_quarantined_fragments`], and the store has space for them. Releases each file
-    /// without any that is readable again, or whose quarantine is older than `max_age`.
-    pub fn check_quarantine(&self, max_age: Duration) -> Result<bool> {
-        let mut can_restore = false;
-        for file in self.list_quarantined_files()? {
-            let Ok(restoration) = catch_damage(self.plan_restoration(&file))? else { continue };
-            let age = self.engine.runtime.get_unix_time().saturating_sub(file.start_unix_time);
-            if !restoration.rows.is_empty() {
-                let length = self.engine.files.list_files()?.remove(&file.name).unwrap_or(0);
-                // A row takes space in the log and in a table, and is not compressed in the log.
-                can_restore |= self.get_usage().repairable_bytes >= 4 * length;
-            } else if restoration.is_complete || age >= max_age {
-                self.release_file(&file)?;
-            }
-        }
-        Ok(can_restore)
-    }
-
-    /// Adds to the rows the readable fragments of the quarantined files, and releases each file that had
-    /// no read error. Nothing else may write rows meanwhile. Returns the number of changed rows.
-    pub async fn restore_quarantined_fragments(&self) -> Result<usize> {
-        let mut row_count = 0;
-        for file in self.list_quarantined_files()? {
-            let (store, planned_file) = (self.clone(), file.clone());
-            let plan = move || store.plan_restoration(&planned_file);
-            let Restoration { rows, is_complete } = self.engine.runtime.run_blocking(plan).await?;
-            row_count += rows.len();
-            let mut batch = WriteBatch::default();
-            batch.set_space_class(SpaceClass::Repair);
-            rows.into_iter().for_each(|(key, row)| batch.put_row(key, row));
-            self.wait_until_durable(self.write_batch(batch)?).await?;
-            if is_complete {
-                self.release_file(&file)?;
-            }
-        }
-        Ok(row_count)
     }
 }

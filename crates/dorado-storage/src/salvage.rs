@@ -8,7 +8,11 @@
 //!
 //! Data with a read error may be intact, so it is either left alone or kept in [quarantine](crate::quarantine).
 
-use std::{collections::BTreeMap, ops::ControlFlow, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::ControlFlow,
+    time::Duration,
+};
 
 use dorado_core::{Direction, Key, KeyInterval};
 use dorado_runtime::Runtime;
@@ -93,21 +97,24 @@ pub fn salvage_store(
         false if salvage.lost_intervals.is_empty() => None,
         false => Some(Loss::Rows(std::mem::take(&mut salvage.lost_intervals))),
     };
-    let unreadable_names = files.list_unreadable_names();
-    let needs_quarantine = loss.is_some() && !unreadable_names.is_empty();
+    let needs_quarantine = loss.is_some() && !files.list_unreadable_names().is_empty();
     if let Some(loss) = loss {
         loss.insert_record(&mut salvage.state.metadata, random_number);
         loss.insert_record(&mut manifest.checkpoint.metadata, random_number);
     }
     check_metadata(&salvage.state.metadata)?;
-    if needs_quarantine && policy == ReadErrorPolicy::Refuse {
+    let kept_table_ids = match needs_quarantine {
+        true => salvage.select_quarantined_tables(policy, options),
+        false => Some(BTreeSet::new()),
+    };
+    let Some(kept_table_ids) = kept_table_ids else {
         return Err(StoreError::Unreadable(salvage.findings.swap_remove(0)));
-    }
+    };
 
     files.remove_file_by_name(RESERVE_NAME)?;
     // A journaling file system reuses the blocks only once the removal is committed.
     files.sync_directory()?;
-    salvage.replace_tables(needs_quarantine.then_some(unix_time))?;
+    salvage.replace_tables(&kept_table_ids, unix_time)?;
     let first_replayed_id = manifest.checkpoint.first_log_file_id;
     if are_batches_lost {
         salvage.flush_log(&mut manifest, options)?;
@@ -156,7 +163,7 @@ impl Salvage<'_> {
         });
         let Err(finding) = catch_damage(result)? else { return Ok(true) };
         self.findings.push(finding);
-        self.replay_damaged_log(manifest).map(|()| false)
+        self.replay_damaged_log(manifest, false).map(|()| false)
     }
 
     fn read_run(&mut self, start: &Key, tables: &[TableInfo]) -> Result<()> {
@@ -232,39 +239,80 @@ impl Salvage<'_> {
         let checkpoint = Checkpoint { first_log_file_id, ..Checkpoint::default() };
         let salt = self.find_salt(&list_log_files(&self.listing))?.unwrap_or(random_salt);
         let manifest = Manifest::new(salt, next_table_id, checkpoint, &[]);
-        self.replay_damaged_log(&manifest).map(|()| manifest)
+        self.replay_damaged_log(&manifest, true).map(|()| manifest)
     }
 
-    /// Returns the salt in the first header of the oldest log file that has an intact one.
+    /// Returns the salt in the first header of the newest log file that has an intact one.
     fn find_salt(&self, log_files: &BTreeMap<u64, u64>) -> Result<Option<u64>> {
-        for &id in log_files.keys() {
+        for &id in log_files.keys().rev() {
             let header = self.files.read_partially(FileId::LogFile(id), HEADER_BYTES)?;
-            if let Some(salt) = Header::recover_salt(&header.bytes, id) {
+            if let Some(salt) = Header::recover_salt(&header.bytes, id, 0) {
                 return Ok(Some(salt));
             }
         }
         Ok(None)
     }
 
-    fn replay_damaged_log(&mut self, manifest: &Manifest) -> Result<()> {
+    /// With `has_guessed_salt`, it prefers each file's own, because an earlier salvage may have drawn another.
+    fn replay_damaged_log(&mut self, manifest: &Manifest, has_guessed_salt: bool) -> Result<()> {
         for (&id, &length) in
             list_log_files(&self.listing).range(manifest.checkpoint.first_log_file_id..)
         {
             let contents = self.files.read_partially(FileId::LogFile(id), length)?;
-            replay_intact_frames(&contents.bytes, manifest.salt, id, &mut |record| {
-                apply_record(&mut self.state, record)
-            })?;
+            let own_salt =
+                Header::recover_salt(&contents.bytes, id, 0).filter(|_| has_guessed_salt);
+            replay_intact_frames(
+                &contents.bytes,
+                own_salt.unwrap_or(manifest.salt),
+                id,
+                &mut |record| apply_record(&mut self.state, record),
+            )?;
         }
         Ok(())
     }
 
-    /// With a `quarantine_time`, it keeps the original of each table that had a read error.
-    fn replace_tables(&self, quarantine_time: Option<Duration>) -> Result<()> {
-        let unreadable_names = self.files.list_unreadable_names();
-        let get_quarantine_time = |table_id| {
-            quarantine_time
-                .filter(|_| unreadable_names.contains(&FileId::Table(table_id).to_string()))
+    /// Returns the tables with a read error whose originals are kept, or `None` if `policy` forbids the salvage.
+    fn select_quarantined_tables(
+        &self,
+        policy: ReadErrorPolicy,
+        options: &StoreOptions,
+    ) -> Option<BTreeSet<u64>> {
+        let limit_bytes = options.storage_limit_bytes.unwrap_or(u64::MAX);
+        let files = self.listing.iter().filter(|(name, _)| *name != RESERVE_NAME);
+        let used_bytes: u64 = files.map(|(_, length)| options.get_allocated_bytes(*length)).sum();
+        let headroom_bytes = options.get_headroom_bytes(limit_bytes);
+        let mut free_bytes = match policy {
+            ReadErrorPolicy::Refuse => return None,
+            ReadErrorPolicy::Quarantine => {
+                limit_bytes.saturating_sub(used_bytes + headroom_bytes / 2)
+            }
+            // The other half is for the repair of the lost rows.
+            ReadErrorPolicy::QuarantineWithinLimit => {
+                limit_bytes.saturating_sub(used_bytes + headroom_bytes) / 2
+            }
         };
+        let unreadable_names = self.files.list_unreadable_names();
+        let is_unreadable = |id: &u64| unreadable_names.contains(&FileId::Table(*id).to_string());
+        let mut kept_ids: BTreeSet<_> =
+            self.dropped_table_ids.iter().copied().filter(is_unreadable).collect();
+        for info in self.replacements.iter().map(|x| x.info).filter(|info| is_unreadable(&info.id))
+        {
+            match free_bytes.checked_sub(options.get_allocated_bytes(info.file_bytes)) {
+                Some(remaining_bytes) => {
+                    free_bytes = remaining_bytes;
+                    kept_ids.insert(info.id);
+                }
+                None if policy == ReadErrorPolicy::Quarantine => return None,
+                None => {}
+            }
+        }
+        Some(kept_ids)
+    }
+
+    /// Quarantines the original of each of `kept_table_ids` at `unix_time`.
+    fn replace_tables(&self, kept_table_ids: &BTreeSet<u64>, unix_time: Duration) -> Result<()> {
+        let get_quarantine_time =
+            |table_id| kept_table_ids.contains(&table_id).then_some(unix_time);
         for Replacement { original, info } in &self.replacements {
             let rebuilt = rebuild_table(self.files, info.id, original.as_ref())?;
             if rebuilt.table.is_none_or(|table| table.info != *info) {

@@ -22,6 +22,8 @@ use parking_lot::Mutex;
 pub struct ManualRuntime {
     tasks: Mutex<Vec<BoxFuture<'static, ()>>>,
     jobs: Mutex<Vec<Box<dyn FnOnce() + Send>>>,
+    /// Added to every random number.
+    seed: u64,
 }
 
 impl Runtime for ManualRuntime {
@@ -46,7 +48,7 @@ impl Runtime for ManualRuntime {
     }
 
     fn generate_u64(&self) -> u64 {
-        0x5eed_5eed_5eed_5eed
+        0x5eed_5eed_5eed_5eed + self.seed
     }
 }
 
@@ -144,9 +146,9 @@ pub fn salvage_store(disk: impl FileSystem) -> Result<Vec<String>, StoreError> {
 pub fn quarantine_store(disk: impl FileSystem) -> Result<Vec<String>, StoreError> {
     let (options, policy) =
         (StoreOptions::for_simulation(), dorado_storage::ReadErrorPolicy::Quarantine);
-    Store::salvage_with_policy(Arc::new(disk), &ManualRuntime::default(), &options, policy, |_| {
-        Ok(())
-    })
+    // A salt that the salvage draws must differ from the store's.
+    let runtime = ManualRuntime { seed: 1, ..ManualRuntime::default() };
+    Store::salvage_with_policy(Arc::new(disk), &runtime, &options, policy, |_| Ok(()))
 }
 
 pub fn create_batch(rows: impl IntoIterator<Item = (Key, Row)>) -> WriteBatch {

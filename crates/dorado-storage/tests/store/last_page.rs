@@ -143,3 +143,55 @@ fn power_losses_that_tear_no_page_are_no_rollback() {
         }
     }
 }
+
+#[test]
+fn frame_that_is_torn_between_its_sectors_is_no_rollback() {
+    let mut torn_count = 0;
+    for (commit_count, length) in (2..60).flat_map(|count| [(count, 25), (count, 900)]) {
+        let disk = create_disk();
+        let test = open_store(&disk).unwrap();
+        (0..commit_count)
+            .for_each(|number| _ = test.write_rows(create_rows([number], 25)).unwrap());
+        let (original, start) = (disk.snapshot(), test.store.get_durable_position());
+        test.write_rows(create_rows([commit_count], length)).unwrap();
+        let end = test.store.get_durable_position().offset as usize;
+        let name = format!("store-{:08}.log", start.log_file_id);
+        let (old, mut new) = (original.read_file(&name).unwrap(), disk.read_file(&name).unwrap());
+        // The end marker is written only after the sync.
+        new[end..].copy_from_slice(&old[end..]);
+        let sectors = start.offset as usize / 512..end.div_ceil(512);
+        for written_mask in 1..(1 << sectors.len()) - 1 {
+            for has_end_marker in [false, true] {
+                let torn = original.snapshot();
+                if !has_end_marker {
+                    torn.lose_unsynced_changes();
+                }
+                let file = torn.open_file(&name).unwrap();
+                for (_, index) in
+                    sectors.clone().enumerate().filter(|(bit, _)| written_mask >> bit & 1 == 1)
+                {
+                    file.write_at(index as u64 * 512, &new[index * 512..][..512]).unwrap();
+                }
+                let context = format!("{commit_count}, {length}, {written_mask:b}");
+                assert_eq!(take_rollback(&open_store(&torn).unwrap()), None, "{context}");
+                torn_count += 1;
+            }
+        }
+    }
+    assert!(torn_count > 300, "{torn_count}");
+}
+
+#[test]
+fn corruption_is_evident_in_a_frame_whose_data_equals_the_filler() {
+    let disk = create_disk();
+    let test = open_store(&disk).unwrap();
+    test.write_rows(create_rows([0], 25)).unwrap();
+    let start = test.store.get_durable_position();
+    let mut batch = create_batch(create_rows([1], 25));
+    batch.put_metadata(b"filler".to_vec(), Some(vec![0xa5; 1500].into()));
+    test.store.write_batch(batch).unwrap();
+    test.runtime.run_until_idle();
+    disk.lose_unsynced_changes();
+    assert!(disk.flip_byte(&format!("store-{:08}.log", start.log_file_id), start.offset + 40));
+    assert_loss_is_evident(&disk, 2, "the last frame is dropped");
+}

@@ -7,7 +7,7 @@
 
 use std::{cell::RefCell, sync::Arc, time::Duration};
 
-use dorado_core::Rectangle;
+use dorado_core::{Key, Rectangle};
 use dorado_runtime::Runtime;
 use dorado_storage::{
     FileSystem, Loss, Metadata, ReadErrorPolicy, Store, StoreError, StoreOptions, WriteBatch,
@@ -57,6 +57,7 @@ impl SalvagePlan {
         file_system: Arc<dyn FileSystem>,
         runtime: &dyn Runtime,
         options: &StoreOptions,
+        policy: ReadErrorPolicy,
     ) -> Result<(), StoreError> {
         let check_plan = |metadata: &Metadata| {
             let current = SalvagePlan::new(self.finding.clone(), metadata.clone())?;
@@ -64,7 +65,7 @@ impl SalvagePlan {
                 && current.rectangles.iter().all(|rectangle| self.rectangles.contains(rectangle));
             if is_covered { Ok(()) } else { Err(StoreError::Unreadable(current.finding)) }
         };
-        run_salvage(file_system, runtime, options, ReadErrorPolicy::Quarantine, check_plan)
+        run_salvage(file_system, runtime, options, policy, check_plan)
     }
 }
 
@@ -116,10 +117,21 @@ impl super::RegionStore {
     /// Runs [`Store::check_quarantine`], and stops the store if fragments can return.
     pub async fn check_quarantine(&self, max_age: Duration) -> Result<(), StoreError> {
         let store = self.store.clone();
-        if store.may_have_quarantined_files()
-            && !self.has_failed()
-            && self.runtime.run_blocking(move || store.check_quarantine(max_age)).await?
-        {
+        if !store.may_have_quarantined_files() || self.has_failed() {
+            return Ok(());
+        }
+        let slots = Vec::from_iter(
+            self.state
+                .read()
+                .regions
+                .iter()
+                .filter_map(|piece| Some((piece.rectangle.clone(), piece.value.slot_index?))),
+        );
+        // Handoff deletes the fragments of other slots, and repair evicts those of spares.
+        let is_retained = move |key: &Key, index: u8| {
+            slots.iter().any(|(rectangle, slot)| *slot == index && rectangle.contains_key(key))
+        };
+        if self.runtime.run_blocking(move || store.check_quarantine(max_age, is_retained)).await? {
             self.record_failure(&mut self.state.write(), StoreError::ReadableAgain);
         }
         Ok(())
