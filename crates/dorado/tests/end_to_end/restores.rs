@@ -380,7 +380,7 @@ async fn peers_in_their_first_process_catch_up_after_copies_have_run_in_their_pl
     cluster.write_all_fragments(13, &later_records).await;
     records.extend(later_records);
     for copy in copies {
-        copy.stop_with_signal(rustix::process::Signal::TERM).await;
+        copy.stop_with_signal(rustix::process::Signal::TERM).await.assert_success();
     }
     for index in 0..COPY_COUNT {
         send_signal(cluster.get_pid(index), rustix::process::Signal::CONT);
