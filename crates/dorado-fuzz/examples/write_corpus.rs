@@ -1,4 +1,5 @@
-//! Writes the seeds of every target to `<output_directory>/<target>/`.
+//! Writes the seeds of every target to `<output_directory>/<target>/`, and libFuzzer's dictionary to
+//! `<output_directory>/dictionary`.
 
 use std::{fs, io, path::PathBuf};
 
@@ -14,5 +15,9 @@ fn main() -> io::Result<()> {
             fs::write(directory.join(format!("seed-{index}")), seed)?;
         }
     }
-    Ok(())
+    let format_word = |word: &&str| format!("\"{}\"\n", word.as_bytes().escape_ascii());
+    fs::write(
+        output_directory.join("dictionary"),
+        String::from_iter(dorado_fuzz::DICTIONARY.iter().map(format_word)),
+    )
 }

@@ -12,7 +12,7 @@ use dorado_core::Key;
 use dorado_node::Node;
 use futures::future::{Either, select};
 use http_body_util::{BodyExt, Full};
-use hyper::{Method, Request, StatusCode, header};
+use hyper::{Method, Request, StatusCode, header, http::request};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 
@@ -50,13 +50,7 @@ fn parse_request(input: &[u8]) -> Option<Request<Full<Bytes>>> {
         return None;
     }
     let mut headers = media_type.split(|byte| *byte == b'\t');
-    let media_type = headers.next()?;
-    let mut request = Request::builder()
-        .method(method)
-        .uri(uri)
-        .header(header::AUTHORIZATION, format!("Bearer {API_TOKEN}"))
-        .header(header::CONTENT_TYPE, media_type)
-        .header(header::ACCEPT, media_type);
+    let mut request = start_request(method, uri, headers.next()?);
     for line in headers {
         let (name, value) = str::from_utf8(line).ok()?.split_once(':')?;
         if TRANSFER_HEADER_NAMES.iter().any(|other| other.eq_ignore_ascii_case(name)) {
@@ -67,8 +61,28 @@ fn parse_request(input: &[u8]) -> Option<Request<Full<Bytes>>> {
     request.body(Full::new(Bytes::copy_from_slice(body))).ok()
 }
 
+/// Returns an authorized request. `uri` must be percent-encoded.
+pub fn create_request(
+    method: &str,
+    uri: &str,
+    media_type: &str,
+    body: Vec<u8>,
+) -> Request<Full<Bytes>> {
+    let request = start_request(method, uri, media_type.as_bytes());
+    request.body(Full::new(body.into())).expect("the method and the URI are valid")
+}
+
+fn start_request(method: &str, uri: &str, media_type: &[u8]) -> request::Builder {
+    Request::builder()
+        .method(method)
+        .uri(uri)
+        .header(header::AUTHORIZATION, format!("Bearer {API_TOKEN}"))
+        .header(header::CONTENT_TYPE, media_type)
+        .header(header::ACCEPT, media_type)
+}
+
 /// Sends `requests` to `node` in turn. Virtual time advances by `time_step` whenever the client waits.
-fn send_requests(
+pub fn send_requests(
     simulation: &Simulation,
     node: &Node,
     requests: Vec<Request<Full<Bytes>>>,

@@ -74,7 +74,8 @@ fn check_statistics(rows: &Rows, units: Option<UnitSystem>, bucket_size: BucketS
     let mut projector = Projector::new(&Projection { field_names: Vec::new(), units });
     for (time, reading) in &readings {
         let projected = projector.project_reading(reading);
-        Reading::decode(&projected.encode()).expect("a projected reading decodes");
+        let stored = projected.encode();
+        assert_eq!(Reading::decode(&stored).is_ok(), projected.check_limits(stored.len()).is_ok());
         aggregator.add_reading(*time, &projected);
     }
     let mut total_count = 0;
@@ -96,7 +97,7 @@ fn check_input(input: &[u8]) -> bool {
     }
     let options = ImportOptions { file_kind: Some(FileKind::Export), ..Default::default() };
     for format in [Parquet, JsonLines, Csv] {
-        let Ok(contents) = export_rows(&rows, format) else { return false };
+        let contents = export_rows(&rows, format).expect("any rows can be exported");
         let (restored, rejections) = import_rows(&contents, &options).expect("an export is valid");
         assert_eq!(rejections, [""; 0], "{format:?}");
         assert!(restored.keys().eq(rows.keys()), "{format:?}: {:?}", restored.keys());

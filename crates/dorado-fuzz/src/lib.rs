@@ -4,6 +4,7 @@
 //! on seeded mutations of valid inputs, and the crate in `fuzz/` runs the same functions under
 //! libFuzzer. `docs/testing/fuzzing.md` has the commands.
 
+mod api_parameters;
 mod api_request;
 mod api_response;
 mod codes;
@@ -18,10 +19,13 @@ mod peer;
 mod peer_records;
 mod recording;
 mod rows;
+mod shared_network;
 mod simulation;
 mod store;
+mod stored_readings;
 mod texts;
 mod transport_messages;
+mod upload_request;
 
 /// One decoder under test.
 pub struct Target {
@@ -55,6 +59,46 @@ pub const TARGETS: &[Target] = &[
     imports::TEXT_TARGET,
     imports::BINARY_TARGET,
     exports::TARGET,
+    api_parameters::TARGET,
+    upload_request::TARGET,
+    stored_readings::TARGET,
+];
+
+/// Texts at the limits of their types, which a mutation of single bytes rarely produces.
+pub const DICTIONARY: &[&str] = &[
+    "0",
+    "-0",
+    "-1",
+    "255",
+    "512",
+    "2048",
+    "4096",
+    "65535",
+    "1048576",
+    "2147483647",
+    "4294967295",
+    "4294967296",
+    "9007199254740993",
+    "9223372036854775807",
+    "-9223372036854775808",
+    "18446744073709551615",
+    "18446744073709551616",
+    "18446744073709551615s 1000ms",
+    "ffffffffffffffff",
+    "999999999ns",
+    "1.7976931348623157e308",
+    "1e999",
+    "4e-320",
+    "NaN",
+    "inf",
+    "0000-01-01T00:00:00.000Z",
+    "0001-01-01T00:00:00.000Z",
+    "9999-12-30T22:00:00.999Z",
+    "9999-12-31T23:59:59.999Z",
+    "-009999-01-02T01:59:59Z",
+    "+25:59",
+    "-25:59",
+    "\u{10ffff}",
 ];
 
 /// Returns the target called `name`.

@@ -139,8 +139,10 @@ fn check_upload(text: &str) -> bool {
     let mut form = UploadForm::default();
     form.add_parameters(query.as_bytes());
     form.remove_fields(&["indoor".into(), "note".into()]);
-    let stored = form.create_reading().encode();
-    assert_eq!(Reading::decode(&stored).expect("an upload decodes").encode(), stored);
+    let reading = form.create_reading();
+    let stored = reading.encode();
+    let expected = reading.check_limits(stored.len()).map(|()| reading).ok();
+    assert_eq!(Reading::decode(&stored).ok(), expected);
     form.parse_time().is_ok()
 }
 

@@ -4,7 +4,7 @@
 
 use std::panic::catch_unwind;
 
-use dorado_fuzz::{TARGETS, find_target};
+use dorado_fuzz::{DICTIONARY, TARGETS, find_target};
 use dorado_sim::Random;
 
 /// Varints and fixed-width integers at the limits of their types.
@@ -93,4 +93,27 @@ define_tests! {
     import_text: 1_000,
     import_binary: 500,
     exports: 300,
+    api_parameters: 500,
+    upload_request: 1_000,
+    stored_readings: 30,
+}
+
+/// Replaces the first number of each parameter, and also its whole value.
+#[test]
+fn every_parameter_takes_every_word_of_the_dictionary() {
+    let target = find_target("api_parameters").unwrap();
+    for seed in (target.build_seeds)() {
+        let text = str::from_utf8(&seed[1..]).unwrap();
+        let value = text.trim().lines().next_back().unwrap();
+        let number = value.split(|character: char| !character.is_ascii_digit()).next().unwrap();
+        let mut parts = vec![value, number];
+        parts.dedup();
+        for part in parts.into_iter().filter(|part| !part.is_empty()) {
+            for word in DICTIONARY {
+                let input = [&seed[..1], text.replacen(part, word, 1).as_bytes()].concat();
+                catch_unwind(|| (target.check_input)(&input))
+                    .unwrap_or_else(|_| panic!("failed on b\"{}\"", input.escape_ascii()));
+            }
+        }
+    }
 }
