@@ -122,10 +122,10 @@ def test_arrow_stream_equals_the_table_of_the_client(client, cluster):
 
 @pytest.mark.parametrize("table_format", ["csv", "arrow"])
 def test_sparse_table_beyond_the_size_limit_is_refused(cluster, table_format):
-    """The readings have 1 MB, and their table has 36 million cells."""
+    """The readings have 2 MB, and their table has 36 million cells."""
     records = [
-        (format_key("wide", START - 86_400 + index), encode_reading({f"f{index % 4000}": 1}))
-        for index in range(9000)
+        (format_key("wide", START - 86_400 + index), encode_reading({f"f{index % 2000}": 1}))
+        for index in range(18_000)
     ]
     write_records(cluster, records)
     query = f"station=wide&format={table_format}&timeout_ms=60000"

@@ -54,7 +54,7 @@ async fn dry_run_counts_only_prefixes_with_readings() {
     let cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
     let client = cluster.create_client(0);
     // The list of stations stops its search for a reading after 129 other keys.
-    let other_keys = (0..130).flat_map(|index| [0, 2021].map(|year| format!("b/{year}-{index}")));
+    let other_keys = (0..130).flat_map(|index| [1, 2021].map(|year| format!("b/{year}-{index}")));
     let keys = [format!("a/{OLD_TIME}"), format!("b/{OLD_TIME}"), "notes/first".into()];
     for key in other_keys.chain(keys).chain(["reports/2020".into()]) {
         client.put(&key, "1").await.unwrap();

@@ -35,7 +35,7 @@ impl ReadingScan {
         let mut event = self.0.next().await.expect("a scan ends with its summary");
         if let ScanEvent::Records(records) = &mut event {
             let last_value = records.last().map(|record| record.value.clone());
-            records.retain(|record| find_time(record).is_some());
+            records.retain(|record| find_time(&record.key).is_some());
             attach_charge(records, last_value);
         }
         event
@@ -111,7 +111,7 @@ impl StationReader<'_> {
 
     async fn send_latest_reading(&self, mut interval: KeyInterval) -> ScanSummary {
         let mut limit = 1;
-        let mut closed_losses = Vec::new();
+        let (mut closed_losses, mut expired_before_s) = (Vec::new(), None);
         loop {
             let mut latest: Option<Record> = None;
             let mut scan = self.scan_readings(interval.clone(), Direction::Reverse, Some(limit));
@@ -125,10 +125,10 @@ impl StationReader<'_> {
                 }
             };
             closed_losses.append(&mut summary.closed_losses);
+            expired_before_s = expired_before_s.max(summary.expired_before_s);
+            summary.expired_before_s = expired_before_s;
             if let Some(latest) = &latest {
-                summary.missing.retain(|gap| gap.interval.ends_after(&latest.key));
-                // Readings expire oldest first.
-                summary.expired_before_s = None;
+                retain_later_gaps(&mut summary, &latest.key);
             }
             match (latest, summary.next_key.take()) {
                 _ if !summary.missing.is_empty() => {}
@@ -237,6 +237,14 @@ impl StationReader<'_> {
     }
 }
 
+/// Keeps what may hide a later reading than that of `key`. Ranges raise their cutoffs at different
+/// times, so a reading can outlive later ones.
+fn retain_later_gaps(summary: &mut ScanSummary, key: &Key) {
+    summary.missing.retain(|gap| gap.interval.ends_after(key));
+    let time_s = find_time(key).map_or(i64::MIN, |time| time.as_second());
+    summary.expired_before_s.take_if(|cutoff_s| i128::from(*cutoff_s) <= time_s.into());
+}
+
 /// Ends with the last key of `bucket`. A gap may start between that and the first key of the next
 /// bucket, because ranges split at prefixes such as `8812/2027-01-07`.
 fn find_bucket_keys(station: &str, bucket: &Range<Timestamp>) -> KeyInterval {
@@ -245,8 +253,8 @@ fn find_bucket_keys(station: &str, bucket: &Range<Timestamp>) -> KeyInterval {
     KeyInterval { start: first_key, end: Some(last_key.get_successor()) }
 }
 
-fn find_time(record: &Record) -> Option<Timestamp> {
-    Some(decode_reading_key(str::from_utf8(&record.key).ok()?)?.1)
+fn find_time(key: &Key) -> Option<Timestamp> {
+    Some(decode_reading_key(str::from_utf8(key).ok()?)?.1)
 }
 
 /// Fails with the number of added records once the finished rows are too long.
@@ -260,7 +268,7 @@ fn aggregate_records(
         if aggregator.get_row_bytes() > MAX_WAITING_ROW_BYTES {
             return Err(added_count);
         }
-        if let Some(time) = find_time(record)
+        if let Some(time) = find_time(&record.key)
             && let Ok((reading, _)) = decoder.decode_reading(&record.value)
         {
             aggregator.add_reading(time, &projector.project_reading(&reading));
@@ -299,6 +307,16 @@ fn attach_charge(records: &mut [Record], charge: impl Send + 'static) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn latest_reading_reports_only_an_expiry_of_later_ones() {
+        for (cutoff_s, expected) in [(60, None), (61, Some(61))] {
+            let mut summary =
+                ScanSummary { expired_before_s: Some(cutoff_s), ..Default::default() };
+            retain_later_gaps(&mut summary, &"a/1970-01-01T00:01:00.500Z".into());
+            assert_eq!(summary.expired_before_s, expected);
+        }
+    }
 
     #[test]
     fn gap_overlaps_a_bucket_only_if_it_has_one_of_its_keys() {

@@ -68,9 +68,7 @@ pub async fn collect_rows(
             records.iter().map(|row| size_of::<Row>() + row.key.len() + row.value.len());
         byte_count += row_lengths.sum::<usize>();
         if byte_count > MAX_TABLE_BYTES {
-            return Err(create_size_error(format!(
-                "the readings have more than {MAX_TABLE_BYTES} bytes"
-            )));
+            return Err(create_size_error());
         }
         charge.grow_to(byte_count).await;
         // A copy releases the page, and its charge.
@@ -110,12 +108,13 @@ fn write_rows(
     let mut exporter = create_limited_exporter(format, resources, output);
     (rows.into_iter().try_for_each(|(key, value)| exporter.add_record(key, value)))
         .and_then(|()| exporter.finish().map(drop))
-        .map_err(|error| create_size_error(error.root_cause()))
+        .map_err(|_| create_size_error())
 }
 
-fn create_size_error(cause: impl std::fmt::Display) -> ApiError {
+/// An export into memory fails only for its size.
+fn create_size_error() -> ApiError {
     ErrorCode::InvalidParameter.with_message(format!(
-        "{cause}, which is the limit of CSV, Arrow and Parquet: select fewer readings, or use \
-         format=json or `dorado readings --output FILE`"
+        "a table in CSV, Arrow or Parquet has at most {MAX_TABLE_BYTES} bytes: select fewer readings, or \
+         use format=json or `dorado readings --output FILE`"
     ))
 }
