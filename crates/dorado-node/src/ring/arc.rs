@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use dorado_core::{Descriptor, Direction, KeyInterval, packing};
+use dorado_core::{Descriptor, Direction, Key, KeyInterval, packing};
 
 use super::Ring;
 use crate::rpc::messages::ArcQuery;
 
-/// The descriptors of an arc that are compared. Their leaders publish the others.
+/// The descriptors of an arc that one exchange compares.
 const MAX_COMPARED_COUNT: usize = 256;
 /// Descriptors in one reply.
 pub const MAX_REPLY_COUNT: usize = 32;
@@ -26,6 +26,11 @@ impl Ring {
     pub(super) fn create_arc_query(&self, arc: KeyInterval) -> ArcQuery {
         let descriptors = self.list_arc_descriptors(&arc);
         ArcQuery { arc, fingerprints: descriptors.iter().map(|d| compute_fingerprint(d)).collect() }
+    }
+
+    /// Returns the key at which the comparison of `arc` continues, unless one exchange has covered it.
+    pub(super) fn find_next_arc_start(&self, arc: &KeyInterval) -> Option<Key> {
+        self.directory.lock().find_page_end(arc, MAX_COMPARED_COUNT)
     }
 
     /// Returns true if no descriptor of the same or a later epoch is known for the keys of `descriptor`.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use dorado_core::{
-    Activity, Descriptor, Direction, Epoch, HashInterval, KeyInterval, Rectangle,
+    Activity, Descriptor, Direction, Epoch, HashInterval, Key, KeyInterval, PeerId, Rectangle,
     range_map::{Piece, RangeMap},
     rectangle::Corner,
     timing::Timing,
@@ -12,7 +12,7 @@ use dorado_runtime::{Instant, Runtime};
 
 use crate::rpc::messages::MAX_REDIRECT_COUNT;
 
-/// Descriptors kept in addition to those of this peer's arc.
+/// Descriptors kept in addition to those of this peer's arc and of its own ranges.
 const CACHE_CAPACITY: usize = 1024;
 /// Hot ones kept in addition to those. Every writer at an append point uses all of its partitions.
 const HOT_CACHE_CAPACITY: usize = 4096;
@@ -174,13 +174,33 @@ impl Directory {
         is_due
     }
 
-    /// Drops random descriptors outside `arc` until the cache is within its capacity.
-    pub fn evict_descriptors(&mut self, arc: &KeyInterval, runtime: &(dyn Runtime + 'static)) {
+    /// Returns the key at which a listing of `interval` continues after `count` descriptors, if it has that many.
+    pub fn find_page_end(&self, interval: &KeyInterval, count: usize) -> Option<Key> {
+        let pieces =
+            self.descriptors.list_first(&interval.clone().into(), Direction::Forward, count);
+        let KeyInterval { start, end } = &pieces.get(count - 1)?.rectangle.interval;
+        // Further partitions may start at the same key.
+        [Some(start), end.as_ref()]
+            .into_iter()
+            .flatten()
+            .find(|key| interval.is_split_key(key))
+            .cloned()
+    }
+
+    /// Drops random descriptors outside `arc` until the cache is within its capacity. Those that name
+    /// `own_id` as a holder stay, because a range that no holder returns counts as lost.
+    pub fn evict_descriptors(
+        &mut self,
+        arc: &KeyInterval,
+        own_id: PeerId,
+        runtime: &(dyn Runtime + 'static),
+    ) {
         if self.descriptors.len() <= CACHE_CAPACITY {
             return;
         }
-        let cached =
-            self.descriptors.iter().filter(|piece| !piece.rectangle.interval.overlaps(arc));
+        let cached = self.descriptors.iter().filter(|piece| {
+            !piece.rectangle.interval.overlaps(arc) && piece.value.find_slot(own_id).is_none()
+        });
         let (cold, hot): (Vec<_>, Vec<_>) =
             cached.partition(|piece| piece.value.activity == Activity::Cold);
         let sample_excess = |(pieces, capacity): (Vec<&Piece<_>>, usize)| {
@@ -189,5 +209,55 @@ impl Directory {
         };
         let evicted = [(cold, CACHE_CAPACITY), (hot, HOT_CACHE_CAPACITY)].map(sample_excess);
         evicted.iter().flatten().for_each(|rectangle| drop(self.descriptors.remove(rectangle)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dorado_core::{Contact, Incarnation};
+    use dorado_runtime::TokioRuntime;
+
+    use super::*;
+
+    const RANGE_COUNT: usize = 3 * CACHE_CAPACITY;
+
+    fn format_key(index: usize) -> Key {
+        format!("{index:05}").into()
+    }
+
+    /// Returns a directory of ranges whose holders have the ids 0 to 13.
+    fn create_directory() -> Directory {
+        let first = Descriptor::new_first(std::array::from_fn(|index| {
+            (Contact { id: PeerId([index as u8; 16]), address: ([0; 4], 1).into() }, Incarnation(1))
+        }));
+        let mut directory = Directory::default();
+        for index in 0..RANGE_COUNT {
+            let interval =
+                KeyInterval { start: format_key(index), end: Some(format_key(index + 1)) };
+            directory.insert_descriptors(&[Arc::new(Descriptor { interval, ..first.clone() })]);
+        }
+        directory
+    }
+
+    #[tokio::test]
+    async fn holder_evicts_no_descriptor_of_its_own_ranges() {
+        for (id, expected_count) in [(13, RANGE_COUNT), (14, CACHE_CAPACITY)] {
+            let (mut directory, arc) = (create_directory(), KeyInterval::from_prefix("other"));
+            directory.evict_descriptors(&arc, PeerId([id; 16]), &TokioRuntime::from_current());
+            assert_eq!(directory.descriptors.len(), expected_count);
+        }
+    }
+
+    #[test]
+    fn pages_of_an_arc_cover_all_of_its_descriptors() {
+        let (directory, mut arc) = (create_directory(), KeyInterval::default());
+        let mut starts = std::collections::BTreeSet::new();
+        loop {
+            let page = directory.list_descriptors(&arc.clone().into(), Direction::Forward, 256);
+            starts.extend(page.iter().map(|descriptor| descriptor.interval.start.clone()));
+            let Some(start) = directory.find_page_end(&arc, 256) else { break };
+            arc.start = start;
+        }
+        assert_eq!(starts.len(), RANGE_COUNT);
     }
 }

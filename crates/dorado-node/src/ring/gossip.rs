@@ -10,7 +10,7 @@ use std::{
 };
 
 use dorado_core::{
-    KeyInterval, PeerId,
+    Key, KeyInterval, PeerId,
     gossip::{Link, Partner, Partners, RecordQuery, TICKS_PER_TIMEOUT},
     maintenance::{ARC_REFRESH_TICKS, HOUSEKEEPING_TICKS, get_distant_ping_interval},
     peer_health::PeerHealth,
@@ -38,6 +38,15 @@ const MAX_PROBE_COUNT: usize = 4;
 struct Delivery {
     knows_initialized: bool,
     requested_arc: Option<KeyInterval>,
+    /// Where the comparison of an arc with many descriptors continues.
+    next_arc_start: Option<Key>,
+}
+
+impl Delivery {
+    fn get_uncompared_part(&self, arc: &KeyInterval) -> KeyInterval {
+        let start = self.next_arc_start.as_ref().filter(|start| arc.contains_key(start));
+        KeyInterval { start: start.unwrap_or(&arc.start).clone(), end: arc.end.clone() }
+    }
 }
 
 /// A finished exchange.
@@ -98,7 +107,7 @@ impl Gossiper {
             self.ring.save_membership();
             self.ring.update_weight();
             let arc = self.ring.membership.lock().get_arc();
-            self.ring.directory.lock().evict_descriptors(&arc, &*runtime);
+            self.ring.directory.lock().evict_descriptors(&arc, self.ring.get_id(), &*runtime);
         }
         if self.tick_count.is_multiple_of(ARC_REFRESH_TICKS) {
             self.deliveries.values_mut().for_each(|delivery| delivery.requested_arc = None);
@@ -115,6 +124,7 @@ impl Gossiper {
         let is_neighbour = matches!(partner.link, Link::Successor | Link::Predecessor);
         let arc = (is_neighbour && is_initialized).then(|| membership.get_arc());
         let new_arc = arc.clone().filter(|arc| delivery.requested_arc.as_ref() != Some(arc));
+        let new_arc = new_arc.map(|arc| delivery.get_uncompared_part(&arc));
         let has_news = partner.has_news(&membership.table)
             || new_arc.is_some()
             || is_initialized && !delivery.knows_initialized;
@@ -275,15 +285,21 @@ impl Gossiper {
             let is_new = |known: &Arc<_>| self.ring.is_descriptor_new(known);
             let has_more =
                 reply.descriptors.len() == MAX_REPLY_COUNT && reply.descriptors.iter().any(is_new);
-            let delivery = Delivery {
-                knows_initialized: reply.is_initialized,
-                requested_arc: arc.filter(|_| !has_more),
-            };
-            self.deliveries.insert(partner.contact.id, delivery);
+            self.ring.learn_descriptors(&reply.descriptors);
+            let delivery = self.deliveries.entry(partner.contact.id).or_default();
+            delivery.knows_initialized = reply.is_initialized;
+            if let Some(arc) =
+                arc.as_ref().filter(|arc| delivery.requested_arc.as_ref() != Some(arc))
+                && !has_more
+            {
+                let part = delivery.get_uncompared_part(arc);
+                delivery.next_arc_start = self.ring.find_next_arc_start(&part);
+            }
+            delivery.requested_arc = arc.filter(|_| !has_more && delivery.next_arc_start.is_none());
         } else {
             self.ring.edit_table(|table| table.merge_records(&reply.table.records));
+            self.ring.learn_descriptors(&reply.descriptors);
         }
-        self.ring.learn_descriptors(&reply.descriptors);
         if link.is_none_or(|link| link == Link::Sampled)
             || self.partners.partners.iter().all(|p| p.link != Link::Sampled)
         {
