@@ -147,7 +147,7 @@ fn build_heavy_load_requests() -> [PeerRequest; 24] {
         FetchInterval { interval: KeyInterval::default(), byte_limit: 4096 }.into(),
         FetchSegments(vec![Digest(1)], Priority::HIGHEST).into(),
         ConfirmCaching { reader: PeerId::default(), keys: Rectangle::default() }.into(),
-        ListFragments(writes.clone()).into(),
+        ListFragments(writes.clone(), dorado_core::wire::Added(Some(true))).into(),
         FetchCachedFragments {
             writes,
             fragment_index: 0,

@@ -119,8 +119,15 @@ impl Store {
 
     /// Returns true if a file may be quarantined. It does not access the disk.
     pub fn may_have_quarantined_files(&self) -> bool {
-        self.had_quarantined_table
+        self.has_quarantined_table.load(Relaxed)
             || list_log_files(&self.engine.state.read().metadata).next().is_some()
+    }
+
+    /// Returns true if the store may have fragments that it cannot read now, and that may return.
+    pub fn may_have_unreadable_fragments(&self) -> bool {
+        let is_data_file = |name: &String| FileId::parse_name(name).is_some();
+        self.may_have_quarantined_files()
+            || self.engine.files.list_unreadable_names().iter().any(is_data_file)
     }
 
     /// Quarantines with `batch` each log file with a read error, since it may drop fragments of those.
@@ -145,8 +152,10 @@ impl Store {
             batch.put_metadata(get_record_name(id), None);
             return self.write_batch(batch).map(drop);
         }
-        let length = files.list_files()?.remove(&file.name).unwrap_or(0);
+        let mut listing = files.list_files()?;
+        let length = listing.remove(&file.name).unwrap_or(0);
         files.remove_file_by_name(&file.name)?;
+        self.has_quarantined_table.store(has_quarantined_table(&listing), Relaxed);
         self.engine.state.read().file_bytes.fetch_sub(length, Relaxed);
         Ok(())
     }

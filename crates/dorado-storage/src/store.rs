@@ -86,7 +86,7 @@ impl<F: FnMut(&RowView<'_>) -> ControlFlow<()>> ScanVisitor for RowVisitor<F> {
 pub struct Store {
     pub(crate) engine: Arc<Engine>,
     /// True if the open found a quarantined table.
-    pub(crate) had_quarantined_table: bool,
+    pub(crate) has_quarantined_table: Arc<AtomicBool>,
     has_current_mark: Arc<AtomicBool>,
     initial_position: LogPosition,
     batch_count: Arc<AtomicU64>,
@@ -158,7 +158,7 @@ impl Store {
         Ok(Store {
             _close_guard: Arc::new(CloseGuard(engine.clone())),
             engine,
-            had_quarantined_table,
+            has_quarantined_table: Arc::new(had_quarantined_table.into()),
             has_current_mark,
             initial_position,
             batch_count: Arc::default(),

@@ -10,6 +10,7 @@ use dorado_core::{
     page::compute_write_checksum,
     quorum::SLOT_COUNT,
     row::find_fragment,
+    wire::Added,
 };
 use dorado_net::MAX_MESSAGE_BYTES;
 
@@ -51,7 +52,8 @@ impl Holder {
         Ok(fragments)
     }
 
-    /// Returns every stored fragment in the interval. Returns `None` if they exceed a limit.
+    /// Returns every stored fragment in the interval. Returns `None` if they exceed a limit. A limit of 0
+    /// asks whether there is any, so those in files with read errors count too.
     pub fn handle_fetch_interval(
         &self,
         FetchInterval { interval, byte_limit }: FetchInterval,
@@ -63,6 +65,9 @@ impl Holder {
         let mut row_count = 0;
         let mut key_bytes = 0;
         let mut data_bytes = 0;
+        if byte_limit == 0 && self.regions.may_have_unreadable_fragments() {
+            return Ok(None);
+        }
         let mut is_complete = true;
         self.regions.scan_rows(&interval.into(), Direction::Forward, |row| {
             row_count += 1;
@@ -124,7 +129,7 @@ impl Holder {
     }
 
     pub fn handle_list_fragments(&self, request: ListFragments) -> Result<Vec<SlotSet>, Refusal> {
-        let ListFragments(Rows(writes)) = request;
+        let ListFragments(Rows(writes), Added(is_evidence)) = request;
         let mut fragment_indexes = vec![SlotSet::EMPTY; writes.len()];
         let mut verifier = FragmentVerifier::new(&self.regions);
         self.regions.store.read_rows(writes.iter().map(|(key, _)| &**key), |row_index, row| {
@@ -134,6 +139,12 @@ impl Holder {
                 }
             }
         })?;
+        if is_evidence == Some(true)
+            && fragment_indexes.contains(&SlotSet::EMPTY)
+            && self.regions.may_have_unreadable_fragments()
+        {
+            return Err(Refusal::StorageFailed("a file of the store has read errors".into()));
+        }
         verifier.finish().map(|()| fragment_indexes)
     }
 }

@@ -8,6 +8,8 @@
 //!
 //! A receiver that has changed its slot may have the only copy of another fragment of the same value.
 //! The sender keeps its copy while that is possible, or the value would be on one disk fewer.
+//!
+//! A fragment with a read error cannot be sent, but may return. Its peer keeps the range until that is healthy.
 
 use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
 
@@ -75,6 +77,7 @@ impl Maintenance {
             }
             let result = self.hand_off_fragments(task, &reports).await;
             if result == PassResult::Complete
+                && !self.may_have_required_fragments(&reports)
                 && self.discard_entries(task).is_ok()
                 && self.regions.remove_empty_region(&task.range).is_ok_and(|is_removed| is_removed)
             {
@@ -85,6 +88,11 @@ impl Maintenance {
                 suspension.wait_until_due(self, task, result).await;
             }
         }
+    }
+
+    /// Returns true if fragments that this peer cannot read now may be the last ones of their values.
+    fn may_have_required_fragments(&self, reports: &Reports) -> bool {
+        self.regions.may_have_unreadable_fragments() && !reports.is_healthy()
     }
 
     /// Returns true while this peer has the entries of a slot whose new holder is not synced.
@@ -127,13 +135,18 @@ impl Maintenance {
             let report = reports.0[index].as_ref();
             let may_delete = reports.is_healthy()
                 || report.is_some_and(|report| report.summary.foreign_count == 0);
-            result =
-                result.max(match self.hand_off_slot(task, index, is_redundant, may_delete).await {
-                    Ok(()) if may_delete => PassResult::Complete,
+            // The pass itself may have the first read error.
+            let may_delete = || may_delete && !self.may_have_required_fragments(reports);
+            result = result.max(
+                match self.hand_off_slot(task, index, is_redundant, &may_delete).await {
+                    Ok(()) if may_delete() => PassResult::Complete,
+                    // No survey shows when read errors end.
+                    Ok(()) if self.may_have_required_fragments(reports) => PassResult::Failed,
                     Ok(()) => PassResult::Blocked,
                     Err(HandoffError::ReceiverFull) => PassResult::StoreFull,
                     Err(HandoffError::Interrupted) => PassResult::Failed,
-                });
+                },
+            );
         }
         result
     }
@@ -143,7 +156,7 @@ impl Maintenance {
         task: &RangeTask,
         index: usize,
         is_redundant: bool,
-        may_delete: bool,
+        may_delete: &(dyn Fn() -> bool + Sync),
     ) -> Result<(), HandoffError> {
         let batches = self.regions.select_batches(&task.range.rectangle, |row| {
             let infos = row.fragments.iter().filter(|info| {
@@ -169,7 +182,7 @@ impl Maintenance {
                 if !is_redundant {
                     self.offer_fragments(task, index, &offered).await?;
                 }
-                if may_delete {
+                if may_delete() {
                     self.delete_fragments(task, index, &offered)?;
                 }
             }
@@ -257,7 +270,7 @@ impl Maintenance {
         }
     }
 
-    /// Leaves out corrupt fragments. It fails on a read error that may pass, so that none is deleted.
+    /// Leaves out corrupt fragments. It also leaves out those with a read error of the device, and fails on any other error.
     fn read_intact_fragments(
         &self,
         index: usize,

@@ -7,6 +7,7 @@ use dorado_core::{
     peer_state::PeerState,
     quorum::{DATA_FRAGMENT_COUNT, MAX_EARLIER_HOLDERS},
     recovery::AbsentPeers,
+    wire::Added,
 };
 use dorado_net::TrafficClass;
 
@@ -162,7 +163,7 @@ impl Recovery {
         let (unlisted, has_evicted_holders) =
             self.find_unlisted_sources(descriptor, &contacts).await;
         contacts.extend(&unlisted);
-        let request = Encoded::for_peer(ListFragments(Rows(writes.to_vec())));
+        let request = Encoded::for_peer(ListFragments(Rows(writes.to_vec()), Added(Some(true))));
         let calls = contacts
             .iter()
             .map(|&contact| (contact, ring.call_peer(contact, &request, CLASS, None)));

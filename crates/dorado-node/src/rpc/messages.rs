@@ -576,9 +576,10 @@ pub struct FetchSegments(pub Vec<Digest>, pub Priority);
 /// The entries of a segment, each with its value.
 pub type CachedSegment = Rows<(Entry, Bytes)>;
 
-/// Asks for the indexes of the intact fragments that a peer has of each write.
+/// Asks for the indexes of the intact fragments that a peer has of each write. With `true`, the answer
+/// is evidence of a loss, so a peer refuses if a fragment that it lacks may be in a file with read errors.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct ListFragments(pub Rows<WriteId>);
+pub struct ListFragments(pub Rows<WriteId>, pub dorado_core::wire::Added<40, bool>);
 
 /// Asks for the parts of fragments that rebuild another one. A share is empty if it is missing.
 #[derive(Debug, Serialize, Deserialize)]

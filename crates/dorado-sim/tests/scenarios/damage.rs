@@ -428,3 +428,58 @@ fn six_holders_recover_from_bad_sectors_in_different_ranges() {
         assert_eq!(scan_all(cluster, 13).await, keys);
     });
 }
+
+/// Runs `script` while the log files of the last 5 of the holders that it receives have read errors. Those then end, and
+/// every value must be readable.
+fn run_with_unreadable_logs(peer_count: usize, script: impl AsyncFnOnce(&Cluster, &[usize])) {
+    run_script(disable_spares(build_small_store_options(1000)), async |cluster| {
+        cluster.start_network(peer_count).await.unwrap();
+        wait_until_stable(cluster).await;
+        let mut keys = put_values(cluster, 0, 20, 10 * VALUE_BYTES).await;
+        // These rows flush the memtable, so that the store does not fail for the log that it would replay.
+        for index in 0..200 {
+            keys.push(format!("later/{index:04}").into());
+            put_value(cluster, 0, &format!("later/{index:04}")).await;
+        }
+        wait_until_stable(cluster).await;
+        let holders = cluster.list_holders(KEY.as_bytes());
+        for &peer in &holders[9..] {
+            let disk = cluster.snapshot_disk(peer);
+            let names = list_files(&disk, ".log").into_iter().map(|(name, _)| name);
+            let first_key = get_key(0);
+            let has_key = |name: &String| {
+                disk.read_file(name).unwrap().windows(first_key.len()).any(|x| *x == *first_key)
+            };
+            names.filter(has_key).for_each(|name| cluster.start_read_errors(peer, &name));
+        }
+        assert!(cluster.get(holders[0], get_key(0)).await.is_err());
+        script(cluster, &holders).await;
+        holders[9..].iter().for_each(|&peer| cluster.clear_disk_faults(peer));
+        cluster.sleep(150 * FAILURE_TIMEOUT).await;
+        wait_until_recovered(cluster).await;
+        assert_eq!(scan_all(cluster, holders[0]).await, keys);
+    });
+}
+
+#[test]
+fn value_with_read_errors_is_not_cleared_as_lost() {
+    run_with_unreadable_logs(14, async |cluster, holders| {
+        // The scrub removes the fragments from their rows in between.
+        for _ in 0..2 {
+            let error = cluster.clear_unavailable_key(holders[0], get_key(0)).await.unwrap_err();
+            assert!(error.to_string().contains("not known to be lost"), "{error}");
+            cluster.sleep(2 * SCRUB_INTERVAL).await;
+        }
+    });
+}
+
+#[test]
+fn leave_waits_for_fragments_with_read_errors() {
+    run_with_unreadable_logs(20, async |cluster, holders| {
+        let node = cluster.get_node(holders[13]).unwrap();
+        node.set_leaving(true);
+        wait_until_replaced(cluster, holders[13]).await;
+        let has_left = || node.get_status().region_count == 0;
+        assert!(!cluster.wait_until(3 * SCRUB_INTERVAL, has_left).await);
+    });
+}

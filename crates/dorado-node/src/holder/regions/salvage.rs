@@ -114,6 +114,11 @@ pub fn salvage_or_plan(
 }
 
 impl super::RegionStore {
+    /// See [`Store::may_have_unreadable_fragments`].
+    pub fn may_have_unreadable_fragments(&self) -> bool {
+        self.store.may_have_unreadable_fragments()
+    }
+
     /// Runs [`Store::check_quarantine`], and stops the store if fragments can return.
     pub async fn check_quarantine(&self, max_age: Duration) -> Result<(), StoreError> {
         let store = self.store.clone();

@@ -33,7 +33,7 @@ impl Maintenance {
         class: TrafficClass,
     ) -> Availability {
         let writes = rows.iter().map(|(key, entry)| (key.clone(), entry.version.write_id));
-        let request = Encoded::for_peer(ListFragments(writes.collect()));
+        let request = Encoded::for_peer(ListFragments(writes.collect(), Default::default()));
         let query_peer = async |contact: &Contact| {
             let operation = Operation::for_maintenance(&self.ring.rpc, class);
             let call =
