@@ -1,8 +1,8 @@
 //! The station registry, and the selection of stations by region.
 
 use dorado_client::{Client, RegionQuery, StationDetails, StationPage};
-use dorado_core::registry_key::format_registry_key;
-use dorado_net::Scope;
+use dorado_core::{registry_key::format_registry_key, station_limits::WriteRate};
+use dorado_net::{CredentialLimits, Scope};
 use futures::{StreamExt, future::join_all, stream};
 
 use crate::{
@@ -203,4 +203,18 @@ async fn long_value_is_no_entry() {
     let nested = format!(r#"{{"version":1,"x":[{}0]}}"#, "[0],".repeat(100_000));
     client.put(&format_registry_key("entry", "b"), nested).await.unwrap();
     assert_eq!(list_names(client, "").await, ["a"]);
+}
+
+#[tokio::test]
+async fn update_that_has_written_its_index_key_gets_no_4xx_status() {
+    let cluster = Cluster::start().await;
+    let rate =
+        WriteRate { byte_count: 100.try_into().unwrap(), period_s: 86_400.try_into().unwrap() };
+    let limits = CredentialLimits { rate: Some(rate), expiry_time_s: None };
+    let credential = cluster.root_key.issue_limited_credential(Scope::Station("a".into()), limits);
+    let address = cluster.get_client(0).get_address();
+    let client = Client::new(address, credential.to_token()).with_timeout(LONG_TIMEOUT);
+    let error = client.update_station("a", &create_details(1.0, 1.0)).await.unwrap_err();
+    assert_eq!(error.get_status(), Some(503), "{error}");
+    assert!(error.to_string().contains("may write 100 bytes"), "{error}");
 }

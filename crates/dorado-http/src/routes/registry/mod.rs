@@ -99,6 +99,28 @@ async fn replace_entry(
     change: impl Fn(StationDetails) -> Option<StationDetails>,
     timeout: Duration,
 ) -> Result<StationDetails, ApiError> {
+    let mut has_written_index = false;
+    let result = write_entry(node, station, change, timeout, &mut has_written_index).await;
+    // Every other code promises that nothing was written. Another update may rely on the index key.
+    result.map_err(|error| match has_written_index {
+        true => ApiError {
+            retry_after_s: error.retry_after_s,
+            ..ErrorCode::Unavailable.with_message(format!(
+                "the station's index key was written, but its entry failed: {}",
+                error.message
+            ))
+        },
+        false => error,
+    })
+}
+
+async fn write_entry(
+    node: &Node,
+    station: &str,
+    change: impl Fn(StationDetails) -> Option<StationDetails>,
+    timeout: Duration,
+    has_written_index: &mut bool,
+) -> Result<StationDetails, ApiError> {
     let key = Key::from(format_registry_key(ENTRY_SECTION, station));
     node.get_scope()?.check_write(&key)?;
     let write = |key: &Key, value, condition| {
@@ -122,6 +144,7 @@ async fn replace_entry(
         };
         if let Some(index_key) = &new_index_key {
             write(index_key, Some(Bytes::new()), Condition::Always).await?;
+            *has_written_index = true;
         }
         let condition =
             stored.map_or(Condition::IsAbsent, |record| Condition::HasVersion(record.version));
