@@ -2,11 +2,11 @@
 
 import json
 import os
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, Self, Unpack
+from typing import TYPE_CHECKING, Literal, Self, Unpack
 from urllib.parse import quote
 
 import pyarrow as pa
@@ -14,7 +14,7 @@ import pyarrow as pa
 from ._blocks import RECORD_COLUMNS
 from ._discovery import (
     TOKEN_VARIABLE,
-    Endpoint,
+    EndpointFinder,
     find_cluster_endpoint,
     find_peer_endpoint,
     parse_endpoint,
@@ -50,9 +50,10 @@ class WriteReceipt:
 class Client:
     """A client of one peer. Create it with :func:`connect`. Threads may share it.
 
-    Every method raises :class:`ApiError` if the peer refuses the request. A failed connection is a
-    :class:`PeerUnreachableError`, or makes a scan incomplete. The next request then selects a peer
-    again.
+    Every method raises :class:`ApiError` if the peer refuses the request. A failed connection, or a
+    proxy's page in place of the answer, is a :class:`PeerUnreachableError`, or makes a scan
+    incomplete. After that, ``unavailable`` or an incomplete scan, the next request prefers another
+    peer.
     """
 
     def __init__(self, transport: Transport) -> None:
@@ -84,8 +85,8 @@ class Client:
         """Reads ``key``. Returns None only if it provably has no acknowledged value."""
         try:
             with self._transport.open_response("GET", _format_key_path(key)) as response:
-                value = response.read()
-                return Record(key, response.headers["Dorado-Version"], len(value), value)
+                version, value = response.require_header("Dorado-Version"), response.read()
+                return Record(key, version, len(value), value)
         except ApiError as error:
             if error.code == "key_not_found":
                 return None
@@ -175,7 +176,7 @@ class Client:
     def _change_entry(self, method: str, station: str, body: bytes | None) -> None:
         parameters = {"station": station}
         with self._transport.open_response(method, "/v1/registry", parameters, body) as response:
-            response.read()
+            response.read_object("latitude", "longitude", "elevation", "name")
 
     def close(self) -> None:
         """Closes the idle connections."""
@@ -201,15 +202,12 @@ class Client:
             headers["If-Match"] = "*" if if_match == "*" else f'"{version}"'
         path = _format_key_path(key)
         with self._transport.open_response(method, path, body=body, headers=headers) as response:
-            return _parse_receipt(json.load(response))
+            receipt = response.read_object("version", "durable_fragments")
+        return WriteReceipt(receipt["version"], receipt["durable_fragments"])
 
 
 def _format_key_path(key: str) -> str:
     return f"/v1/kv/{quote(key, safe='')}"
-
-
-def _parse_receipt(receipt: Mapping[str, Any]) -> WriteReceipt:
-    return WriteReceipt(receipt["version"], receipt["durable_fragments"])
 
 
 def connect(
@@ -238,7 +236,7 @@ def connect(
         raise ValueError("token requires api")
     if not 0.001 <= timeout <= 3600:
         raise ValueError(f"timeout is {timeout}, expected 0.001 to 3600 seconds")
-    find_endpoint: Callable[[], Endpoint]
+    find_endpoint: EndpointFinder
     if cluster is not None:
         find_endpoint = partial(find_cluster_endpoint, Path(cluster).expanduser().absolute())
     elif data_dir is not None:
@@ -252,7 +250,7 @@ def connect(
         if not token:
             raise ValueError(f"api requires token or {TOKEN_VARIABLE}")
         if len(endpoints) == 1:
-            return Client(Transport(lambda: endpoints[0], timeout))
+            return Client(Transport(lambda _: endpoints[0], timeout))
         find_endpoint = partial(select_endpoint, endpoints, "api")
     else:
         find_endpoint = select_default_finder()

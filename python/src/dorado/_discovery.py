@@ -4,12 +4,13 @@ import json
 import os
 import ssl
 import tomllib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import closing
 from dataclasses import dataclass, field
 from functools import partial
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from itertools import chain
 from pathlib import Path
 from threading import Thread
 from urllib.parse import urlsplit
@@ -41,6 +42,10 @@ class Endpoint:
         return {"Authorization": f"Bearer {self.token}"}
 
 
+# Selects a peer. Its argument has the peers that have failed a request, in the order of failure.
+EndpointFinder = Callable[[Sequence[Endpoint]], Endpoint]
+
+
 def parse_endpoint(
     url: str, token: str, create_tls_context: Callable[[], ssl.SSLContext]
 ) -> Endpoint:
@@ -68,29 +73,29 @@ def get_default_directory() -> Path:
     return (data_home if data_home.is_absolute() else Path.home() / ".local/share") / "dorado"
 
 
-def find_cluster_endpoint(directory: Path) -> Endpoint:
+def find_cluster_endpoint(directory: Path, failed_endpoints: Sequence[Endpoint]) -> Endpoint:
     """Returns a peer of the local cluster in ``directory`` that answers."""
-    return _select_listed_endpoint(directory / "cluster.json")
+    return _select_listed_endpoint(directory / "cluster.json", failed_endpoints)
 
 
-def find_peer_endpoint(directory: Path) -> Endpoint:
+def find_peer_endpoint(directory: Path, failed_endpoints: Sequence[Endpoint]) -> Endpoint:
     """Returns the peer whose data directory is ``directory``, if it answers."""
-    return _select_listed_endpoint(directory / "peer.json")
+    return _select_listed_endpoint(directory / "peer.json", failed_endpoints)
 
 
-def select_default_finder() -> Callable[[], Endpoint]:
+def select_default_finder() -> EndpointFinder:
     """Returns the search for a peer of the default cluster, or else for the default peer.
 
     The two may be different networks, so a client never changes from one to the other.
     """
     directory = get_default_directory().absolute()
     try:
-        (find_endpoint := partial(find_cluster_endpoint, directory / "cluster"))()
+        (find_endpoint := partial(find_cluster_endpoint, directory / "cluster"))([])
         return find_endpoint
     except PeerUnreachableError as error:
         cluster_error = error
     try:
-        (find_endpoint := partial(find_peer_endpoint, _find_default_peer_directory(directory)))()
+        (find_endpoint := partial(find_peer_endpoint, _find_default_peer_directory(directory)))([])
         return find_endpoint
     except PeerUnreachableError as peer_error:
         raise PeerUnreachableError(
@@ -120,31 +125,51 @@ def _read_endpoints(path: Path) -> list[Endpoint]:
         raise PeerUnreachableError(f"cannot read {path}: {error!r}") from error
 
 
-def _select_listed_endpoint(path: Path) -> Endpoint:
-    return select_endpoint(_read_endpoints(path), str(path))
+def _select_listed_endpoint(path: Path, failed_endpoints: Sequence[Endpoint]) -> Endpoint:
+    return select_endpoint(_read_endpoints(path), str(path), failed_endpoints)
 
 
-def select_endpoint(endpoints: list[Endpoint], source: str) -> Endpoint:
-    """Returns the first of ``endpoints`` that reports ready, or else any that answers."""
+def select_endpoint(
+    endpoints: list[Endpoint], source: str, failed_endpoints: Sequence[Endpoint]
+) -> Endpoint:
+    """Returns the first of ``endpoints`` that reports ready, or else any that answers.
+
+    A peer that has lost the network may report ready, and sooner than the others. So those in
+    ``failed_endpoints`` are probed only if no other is ready, and the earliest failure wins.
+    """
+    listed_failures = [endpoint for endpoint in failed_endpoints if endpoint in endpoints]
+    others = [endpoint for endpoint in endpoints if endpoint not in listed_failures]
+    fallback, cause = None, "the file lists no peer"
+    for endpoint, probe in chain(_race_probes(others), _probe_in_order(listed_failures)):
+        try:
+            if probe.result():
+                return endpoint
+            fallback = fallback or endpoint
+        except (OSError, HTTPException, ValueError, KeyError, TypeError) as error:
+            cause = f"{endpoint.address}: {error}"
+    if fallback is None:
+        raise PeerUnreachableError(f"no peer in {source} answers ({cause})")
+    return fallback
+
+
+def _race_probes(endpoints: list[Endpoint]) -> Iterator[tuple[Endpoint, Future[bool]]]:
+    """Starts staggered probes of ``endpoints``, and yields each one when it has finished."""
     candidates = endpoints[::-1]
     probes: dict[Future[bool], Endpoint] = {}
-    fallback, cause = None, "the file lists no peer"
     while candidates or probes:
         if candidates and len(probes) < _CONCURRENT_PROBE_COUNT:
             endpoint = candidates.pop()
             probes[_start_probe(endpoint)] = endpoint
         timeout = _PROBE_STAGGER_SECONDS if candidates else None
         for probe in wait(probes, timeout, FIRST_COMPLETED).done:
-            endpoint = probes.pop(probe)
-            try:
-                if probe.result():
-                    return endpoint
-                fallback = endpoint
-            except (OSError, HTTPException, ValueError, KeyError) as error:
-                cause = f"{endpoint.address}: {error}"
-    if fallback is None:
-        raise PeerUnreachableError(f"no peer in {source} answers ({cause})")
-    return fallback
+            yield probes.pop(probe), probe
+
+
+def _probe_in_order(endpoints: list[Endpoint]) -> Iterator[tuple[Endpoint, Future[bool]]]:
+    """Starts concurrent probes of ``endpoints``, and yields them in that order."""
+    for index in range(0, len(endpoints), _CONCURRENT_PROBE_COUNT):
+        batch = endpoints[index : index + _CONCURRENT_PROBE_COUNT]
+        yield from [(endpoint, _start_probe(endpoint)) for endpoint in batch]
 
 
 def _start_probe(endpoint: Endpoint) -> Future[bool]:

@@ -38,11 +38,8 @@ class ApiError(DoradoError):
     @property
     def may_take_effect(self) -> bool:
         """True if a write that failed with this error may have been applied."""
-        return self.status >= 500 and self.code not in (
-            "not_initialized",
-            "overloaded",
-            "backlogged",
-        )
+        is_refusal = self.code in ("not_initialized", "overloaded", "backlogged")
+        return not (is_refusal or 400 <= self.status < 500)
 
 
 class PreconditionFailedError(ApiError):

@@ -4,17 +4,18 @@ from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Se
 from dataclasses import dataclass, field, replace
 from datetime import datetime
 from functools import partial
-from http.client import HTTPResponse
 from itertools import chain, repeat
 from typing import Any, NamedTuple, Self
 from urllib.parse import urlencode
 
 from ._blocks import RECORD_COLUMNS, Block, decode_block, read_frame
 from ._errors import ApiError, DoradoError, PeerUnreachableError, WrongEndpointError
-from ._transport import Transport
+from ._transport import ForeignResponseError, PeerResponse, Transport
 
 # The stations of one request. The peer and common proxies limit the length of a URL.
 _MAX_STATION_QUERY_BYTES = 4000
+# The formats in which any release of the peer sends a scan.
+_PEER_MEDIA_TYPE_PREFIXES = ("application/x-dorado-", "application/x-ndjson")
 
 
 class Record(NamedTuple):
@@ -134,7 +135,7 @@ class ScanRequest:
                 ) as response:
                     yield from self._read_response(response, summary)
             except (PeerUnreachableError, ApiError) as error:
-                is_refusal = isinstance(error, ApiError) and error.status < 500
+                is_refusal = isinstance(error, ApiError) and 400 <= error.status < 500
                 if is_refusal or isinstance(error, WrongEndpointError):
                     raise
                 # Only the summary names the intervals that the peer skipped between its records.
@@ -148,8 +149,11 @@ class ScanRequest:
             else:
                 yield from _split_interval(start, end, self.stations)
 
-    def _read_response(self, response: HTTPResponse, summary: ScanSummary) -> Iterator[Block]:
-        if (media_type := response.getheader("Content-Type")) != self.media_type:
+    def _read_response(self, response: PeerResponse, summary: ScanSummary) -> Iterator[Block]:
+        media_type = response.getheader("Content-Type", "")
+        if not media_type.startswith(_PEER_MEDIA_TYPE_PREFIXES):
+            raise ForeignResponseError(response, f"the type {self.media_type}")
+        if media_type != self.media_type:
             raise DoradoError(
                 f"peer sent {media_type}, expected {self.media_type}: "
                 "install the release of this package that matches the peer"
@@ -160,6 +164,7 @@ class ScanRequest:
             yield decode_block(header, value)
             header, value = read_frame(response)
         response.read()
+        response.is_incomplete = bool(header["missing"])
         for interval in header["missing"]:
             summary.missing.append(
                 MissingInterval(interval["start"], interval["end"], interval["reason"])

@@ -1,6 +1,5 @@
 """The list of stations as a table."""
 
-import json
 from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
@@ -32,7 +31,8 @@ def read_stations(transport: Transport, region: Region) -> "pd.DataFrame":
     while next_key is not None:
         parameters = {"start": next_key, **format_region(region)}
         with transport.open_response("GET", "/v1/stations", parameters) as response:
-            page = json.load(response)
+            page = response.read_object("stations", "missing", "next_key")
+            response.is_incomplete = bool(page["missing"])
         if missing := page["missing"]:
             raise IncompleteScanError(
                 [MissingInterval(gap["start"], gap["end"], gap["reason"]) for gap in missing]

@@ -15,10 +15,10 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from http.client import BadStatusLine, HTTPConnection, HTTPException, HTTPResponse
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 from urllib.parse import urlencode
 
-from ._discovery import Endpoint, probe_peer
+from ._discovery import Endpoint, EndpointFinder, probe_peer
 from ._errors import ApiError, PeerUnreachableError, PreconditionFailedError, WrongEndpointError
 
 # Half of the time after which a peer closes an idle connection.
@@ -29,6 +29,42 @@ _BACKLOG_TIMEOUT_SECONDS = 300.0
 _BACKLOG_RETRY_SECONDS = 0.25
 # A connection fails after 20 s without an acknowledgement. Only Linux has all of these.
 _KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 5, "TCP_KEEPINTVL": 5, "TCP_USER_TIMEOUT": 20_000}
+# The errors that another peer may not have. Errors of load are omitted, as a selection adds load.
+_FAILOVER_ERROR_CODES = ("invalid_response", "not_initialized", "unavailable")
+
+
+class ForeignResponseError(HTTPException):
+    """A response with status 200 is not the peer's, but for example the error page of a proxy."""
+
+    def __init__(self, response: HTTPResponse, expected_content: str) -> None:
+        media_type = response.getheader("Content-Type")
+        super().__init__(
+            f"response of type {media_type} is not a peer's: it lacks {expected_content}"
+        )
+
+
+class PeerResponse(HTTPResponse):
+    """A response with status 200. Its reader checks that it is the peer's.
+
+    Attributes:
+        is_incomplete: Set by the reader if the peer could not read some keys. The next request then
+            prefers another peer, because this one may have lost the network.
+    """
+
+    is_incomplete = False
+
+    def require_header(self, name: str) -> str:
+        if (value := self.getheader(name)) is None:
+            raise ForeignResponseError(self, f"the header {name}")
+        return value
+
+    def read_object(self, *required_members: str) -> dict[str, Any]:
+        """Returns the body, which must be a JSON object with ``required_members``."""
+        with suppress(ValueError):
+            body = json.load(self)
+            if isinstance(body, dict) and body.keys() >= set(required_members):
+                return body
+        raise ForeignResponseError(self, f"a JSON object with {', '.join(required_members)}")
 
 
 class _ProbingSocket(socket.socket):
@@ -83,12 +119,13 @@ class _IdleConnection(NamedTuple):
 class Transport:
     """Sends requests to one peer, and selects a peer again after that one has failed."""
 
-    def __init__(self, find_endpoint: Callable[[], Endpoint], timeout: float) -> None:
+    def __init__(self, find_endpoint: EndpointFinder, timeout: float) -> None:
         self._idle_connections: deque[_IdleConnection] = deque()
         self._find_endpoint = find_endpoint
         self._timeout = timeout
         self._has_had_response = False
-        self._endpoint: Endpoint | None = find_endpoint()
+        self._failed_endpoints: list[Endpoint] = []
+        self._endpoint: Endpoint | None = find_endpoint([])
 
     def close(self) -> None:
         with suppress(IndexError):
@@ -106,7 +143,7 @@ class Transport:
         parameters: Mapping[str, object] | None = None,
         body: bytes | None = None,
         headers: Mapping[str, str] | None = None,
-    ) -> Iterator[HTTPResponse]:
+    ) -> Iterator[PeerResponse]:
         """Yields a response with status 200. Parameters whose value is None are omitted."""
         query = {name: value for name, value in (parameters or {}).items() if value is not None}
         query["timeout_ms"] = round(self._timeout * 1000)
@@ -126,13 +163,13 @@ class Transport:
     @contextmanager
     def _send_once(
         self, method: str, target: str, body: bytes | None, headers: Mapping[str, str] | None
-    ) -> Iterator[HTTPResponse]:
+    ) -> Iterator[PeerResponse]:
         connection, endpoint = self._acquire_connection()
         is_reusable = False
         try:
             all_headers = {**endpoint.create_headers(), **(headers or {})}
             connection.request(method, endpoint.path_prefix + target, body, all_headers)
-            with connection.getresponse() as response:
+            with cast(PeerResponse, connection.getresponse()) as response:
                 self._has_had_response = True
                 # `http.client` takes the end of the stream for the end of the headers or the body.
                 # Only a scan's body shows by itself where it ends.
@@ -142,14 +179,15 @@ class Transport:
                 if response.status != 200:
                     error = _read_error(response)
                     is_reusable = not response.will_close
-                    if error.status >= 500 and error.code == "invalid_response":
-                        # A proxy has answered for a peer that does not.
-                        self._endpoint = None
+                    if error.code in _FAILOVER_ERROR_CODES:
+                        self._record_failure(endpoint)
                     raise error
                 yield response
+                if response.is_incomplete:
+                    self._record_failure(endpoint)
                 is_reusable = response.isclosed() and not response.will_close
         except (OSError, HTTPException) as error:
-            self._endpoint = None
+            self._record_failure(endpoint)
             if not self._has_had_response:
                 _check_protocol(endpoint)
             message = f"connection to {endpoint.address} failed: {error!r}"
@@ -162,6 +200,13 @@ class Transport:
             else:
                 connection.close()
 
+    def _record_failure(self, endpoint: Endpoint) -> None:
+        """Makes the next request select a peer again, unless another thread has already done so."""
+        earlier_failures = [other for other in self._failed_endpoints if other != endpoint]
+        self._failed_endpoints = [*earlier_failures, endpoint]
+        if self._endpoint == endpoint:
+            self._endpoint = None
+
     def _acquire_connection(self) -> tuple[HTTPConnection, Endpoint]:
         with suppress(IndexError):
             while True:
@@ -172,7 +217,7 @@ class Transport:
         if endpoint := self._endpoint:
             with suppress(PeerUnreachableError):
                 return self._open_connection(endpoint), endpoint
-        endpoint = self._endpoint = self._find_endpoint()
+        endpoint = self._endpoint = self._find_endpoint(self._failed_endpoints)
         return self._open_connection(endpoint), endpoint
 
     def _open_connection(self, endpoint: Endpoint) -> HTTPConnection:
@@ -186,6 +231,7 @@ class Transport:
         if not isinstance(connection.sock, _ProbingSocket):
             connection.sock = _ProbingSocket(fileno=connection.sock.detach())
         connection.sock.endpoint = endpoint
+        connection.response_class = PeerResponse
         # A status request uses another connection, so it misses that this one is half-open.
         connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
         for name, value in _KEEPALIVE_OPTIONS.items():
