@@ -42,3 +42,16 @@ A value without a unit first gave the bare name `t`. A review then replaced both
 | Both `t` and `t[degC]` in Parquet | Not built. The bare column would still mix. |
 
 Two `Series` are combined whatever their names, so they keep the check, which now reads their names.
+
+## Plain frames
+
+Testers then found six more faults of the subclasses (`bug-python-frame-subclasses.md`). The claim above, that a missed case is a `KeyError`, was wrong:
+pandas aligns on labels silently, and relabelling a scaled frame broke its alignment with an unscaled one. So the subclasses are gone, with 340 lines.
+
+| Option | Verdict |
+| --- | --- |
+| Wrap more methods | Not built. NumPy's functions and every new release of pandas add cases. |
+| Plain frames, with a bare name if the field has one unit | Not built. `pd.concat` of two stations would mix units again. |
+| Plain frames with labels | Chosen. `frame["t"]` is a `KeyError`, so a program names the unit of each column that it uses. |
+| Keep `attrs["units"]["t"]` | Not kept. It is stale after a conversion, whereas the entry of a label can never be wrong. |
+| Name every column without a unit `t[?]` | Not built. It would also break `frame["UV"]` and `frame["reading_count"]`. Only a column beside a labelled one of its field is marked. |

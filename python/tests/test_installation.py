@@ -39,7 +39,7 @@ def create_git_url(directory):
 
 
 def list_examples():
-    page_paths = ["README.md", "docs/reference/python.md"]
+    page_paths = ["README.md", "docs/reference/python.md", "docs/guide/questions.md"]
     manual = "".join((REPOSITORY / path).read_text() for path in page_paths)
     return re.findall(r"^```python\n(.*?)^```", manual, re.MULTILINE | re.DOTALL)
 

@@ -38,16 +38,18 @@ def test_daily_means_of_all_stations_are_in_celsius(client, celsius):
     frame = client.readings(**PERIOD, **DAILY_MEANS)
     expected = celsius.groupby(["station", celsius["time"].dt.floor("D")])["temperature"].mean()
     assert list(zip(frame["station"], frame["time"], strict=True)) == list(expected.index)
-    assert list(frame["temperature_mean"]) == pytest.approx(list(expected), abs=1e-6)
+    assert list(frame["temperature_mean[degC]"]) == pytest.approx(list(expected), abs=1e-6)
     assert list(frame.columns) == ["station", "time", "reading_count", "temperature_mean[degC]"]
-    assert frame.attrs["units"]["temperature_mean"] == "degC"
+    assert frame.attrs["units"]["temperature_mean[degC]"] == "degC"
 
 
 def test_latest_and_plain_readings_of_chosen_stations(client, celsius):
     latest = client.readings(reversed(STATIONS), latest=True, units="metric")
-    assert list(latest["temperature"]) == list(celsius.groupby("station")["temperature"].last())
+    assert list(latest["temperature[degC]"]) == list(
+        celsius.groupby("station")["temperature"].last()
+    )
     frame = client.readings(STATIONS, last="9000y", units="metric")
-    assert list(frame["temperature"]) == list(celsius["temperature"])
+    assert list(frame["temperature[degC]"]) == list(celsius["temperature"])
     with pytest.raises(ValueError, match="station is empty"):
         client.readings([])
     with pytest.raises(TypeError, match="'field'"):

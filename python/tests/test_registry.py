@@ -16,7 +16,7 @@ def test_region_selects_stations_and_readings(client: dorado.Client, cluster: Lo
     stations = client.stations(near=(-33.9, 18.5), radius="50km").set_index("station")
     assert stations["longitude"].to_dict() == {"airport": 18.6, "cape": 18.42}
     assert (stations["elevation"]["airport"], stations["name"]["cape"]) == (-2, "Cape Town")
-    assert client.readings(bbox=[18, -34, 19, -33], latest=True)["t"].tolist() == [20]
+    assert client.readings(bbox=[18, -34, 19, -33], latest=True)["t[degC]"].tolist() == [20]
     flags = ["--near", "-33.9,18.4", "--radius", "5km", "--cluster", str(cluster.directory)]
     assert json.loads(run_dorado("readings", "--format", "jsonl", *flags))["station"] == "cape"
     assert "cape  (Cape Town, -33.92,18.42)" in run_dorado("stations", *flags)

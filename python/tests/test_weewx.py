@@ -133,10 +133,10 @@ def test_every_published_reading_is_in_pandas_and_in_duckdb(tmp_path):
         ]
         run_dorado("scan", "--cluster", cluster.directory, "--timeout-ms", 90_000, *flags)
 
-    stored = dict(zip(frame["time"], frame["tempf"], strict=True))
+    stored = dict(zip(frame["time"], frame["tempf[degF]"], strict=True))
     assert len(published) >= 120
     assert {time: stored.get(time) for time in published} == published
-    assert frame.attrs["units"]["tempf"] == "degF"
+    assert frame.attrs["units"]["tempf[degF]"] == "degF"
     with duckdb.connect(config={"autoinstall_known_extensions": False}) as database:
         exported = database.read_parquet(str(parquet_path)).df()
     exported["time"] = exported["time"].dt.tz_convert("UTC").dt.as_unit("ms")

@@ -139,7 +139,7 @@ class Client:
         return TableReader(request, convert_to_frame).read_table()
 
     def readings_arrow(self, station: Stations = None, **question: Unpack[Question]) -> pa.Table:
-        """Returns :meth:`readings` as an Arrow table, in which only its label selects a column."""
+        """Returns :meth:`readings` as an Arrow table."""
         request = create_request(self._transport, station, question)
         return TableReader(request, lambda table: table).read_table()
 

@@ -57,7 +57,7 @@ class PreconditionFailedError(ApiError):
 
 
 class MixedUnitsError(DoradoError, ValueError):
-    """A name denotes columns with different units, or series would be combined despite theirs."""
+    """Never raised, as a label names its unit. It remains for programs that catch it."""
 
 
 class WrongEndpointError(PeerUnreachableError):

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal, TypedDict
 
 from ._blocks import READING_COLUMNS
+from ._labels import remove_unit
 from ._scan import ScanRequest
 from ._times import Duration, Time, check_station, find_station_interval, format_period
 from ._transport import Transport
@@ -34,7 +35,8 @@ class Question(Region, total=False):
         since: Only readings from this time on: a date, or a time with a time zone.
         until: Only readings before this time.
         latest: Only each station's last reading of the period.
-        fields: Only these fields, by their stored or common names.
+        fields: Only these fields, by their stored or common names, or by labels, whose units are
+            ignored. One ``str`` may have several, separated by commas.
         units: Convert to these units, and give the fields their common names.
         aggregate: Return these statistics of each numeric field instead of the readings.
         every: The period of one row of statistics.
@@ -72,7 +74,7 @@ def create_request(transport: Transport, station: Stations, question: Question) 
     since, until = format_period(question.get("last"), question.get("since"), question.get("until"))
     options = {
         "latest": question.get("latest") or None,
-        "field": _list_names("fields", question.get("fields")),
+        "field": _list_field_names(question.get("fields")),
         "units": question.get("units"),
         "aggregate": _list_names("aggregate", question.get("aggregate")),
         "every": question.get("every"),
@@ -83,7 +85,7 @@ def create_request(transport: Transport, station: Stations, question: Question) 
     for name in stations or []:
         check_station(name)
     if isinstance(station, str) and all(value is None for value in options.values()):
-        # A scan also returns the station's keys that are not readings, and resumes within a station.
+        # Unlike a question, a scan resumes within a station.
         return ScanRequest(
             transport, READING_COLUMNS, [find_station_interval(station, since, until)]
         )
@@ -93,6 +95,17 @@ def create_request(transport: Transport, station: Stations, question: Question) 
     return ScanRequest(
         transport, READING_COLUMNS, [("", None)], question=parameters, stations=stations
     )
+
+
+def _list_field_names(fields: str | Iterable[str] | None) -> list[str] | None:
+    """Keeps each text beside its parts, because a stored name may have commas or brackets."""
+    if (texts := _list_names("fields", fields)) is None:
+        return None
+    if isinstance(fields, str):
+        texts += [part.strip() for part in fields.split(",") if part.strip()]
+    if "" in texts:
+        raise ValueError("fields has an empty name, expected names such as 'temperature'")
+    return list(dict.fromkeys([*texts, *map(remove_unit, texts)]))
 
 
 def _list_names(argument: str, names: str | Iterable[str] | None) -> list[str] | None:

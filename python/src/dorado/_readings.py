@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 
 from ._blocks import TIMESTAMP, Block
 from ._errors import DoradoError
-from ._labels import collect_units, format_label
+from ._labels import format_label, remove_unit
 from ._scan import ClosedLoss, IncompleteScanError, MissingInterval, ScanRequest, ScanSummary
 
 if TYPE_CHECKING:
@@ -78,7 +78,7 @@ class TableReader(Generic[TableType]):
         summary = ScanSummary(
             closed_losses=self._closed_losses, expired_before=self._expired_before
         )
-        self._blocks.extend(self._request.read_blocks(summary))
+        self._blocks.extend(filter(None, map(_select_readings, self._request.read_blocks(summary))))
         self._expired_before = summary.expired_before
         if summary.missing:
             raise IncompleteReadingsError(summary.missing, self)
@@ -112,12 +112,18 @@ def _add_losses(
 
 
 def convert_to_frame(table: pa.Table) -> "pd.DataFrame":
-    # Importing pandas is slow, and only this function needs it.
-    from ._frames import ReadingsFrame
-
-    frame = ReadingsFrame(table.to_pandas())
-    frame.attrs = json.loads((table.schema.metadata or {})[_ATTRIBUTES_KEY])
-    frame.attrs["units"] = collect_units(frame.columns)
+    """Names ``t`` ``t[?]`` if there is also a ``t[degC]``, so that it cannot pass for all of ``t``."""
+    attributes = json.loads((table.schema.metadata or {})[_ATTRIBUTES_KEY])
+    names_with_unit = set(map(remove_unit, attributes["units"])) - attributes["units"].keys()
+    names = table.column_names
+    for index, name in enumerate(table.column_names):
+        if name in names_with_unit:
+            candidates = (format_label(name, "?" * length) for length in count(1))
+            names[index] = next(label for label in candidates if label not in names)
+            labels = attributes.setdefault("labels", {})
+            labels[names[index]] = labels.pop(name, name)
+    frame: pd.DataFrame = table.rename_columns(names).to_pandas()
+    frame.attrs = attributes
     return frame
 
 
@@ -129,7 +135,22 @@ def _remove_intervals(block: Block, intervals: Sequence[tuple[str, str | None]])
             is_kept = pc.less(keys, pa.scalar(start))
             if end is not None:
                 is_kept = pc.or_(is_kept, pc.greater_equal(keys, pa.scalar(end)))
-            block = [column._replace(values=column.values.filter(is_kept)) for column in block]
+            if not (block := _filter_rows(block, is_kept)):
+                break
+    return block
+
+
+def _select_readings(block: Block) -> Block:
+    """Returns ``block`` without the keys that are not a reading's, which have no time."""
+    for name, unit, values in block:
+        if (name, unit) == ("time", ""):
+            return _filter_rows(block, values.is_valid()) if values.null_count else block
+    return []
+
+
+def _filter_rows(block: Block, is_kept: pa.BooleanArray) -> Block:
+    """Returns the rows in ``is_kept``, without the columns that are null in all of them."""
+    block = [column._replace(values=column.values.filter(is_kept)) for column in block]
     return [column for column in block if column.values.null_count < len(column.values)]
 
 
@@ -158,8 +179,6 @@ def _join_blocks(blocks: list[Block], must_sort: bool) -> pa.Table:
         ]
         for label, part in parts.items()
     }
-    if columns["time"].null_count:
-        fields["$key", ""] = [("", pc.if_else(columns["time"].is_null(), keys, None))]
     labels = sorted(fields, key=lambda label: format_label(*label))
     names, attributes = _name_columns(labels)
     for label, name in zip(labels, names, strict=True):

@@ -3,8 +3,6 @@
 import re
 from datetime import UTC, date, datetime, time, timedelta
 
-from ._scan import find_interval
-
 Time = datetime | date | str
 Duration = timedelta | str
 
@@ -54,10 +52,8 @@ def find_station_interval(
     station: str, since: str | None, until: str | None
 ) -> tuple[str, str | None]:
     """Returns the keys of ``station`` in a result of :func:`format_period`."""
-    if since or until:
-        # A time starts with a digit, so these bounds exclude keys such as `8812/notes`.
-        return f"{station}/{since or '0'}", f"{station}/{until or ':'}"
-    return find_interval(None, None, f"{station}/")
+    # A time starts with a digit, so these bounds exclude keys such as `8812/notes`.
+    return f"{station}/{since or '0'}", f"{station}/{until or ':'}"
 
 
 def _format_bound(bound: datetime) -> str:
