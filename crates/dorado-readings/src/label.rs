@@ -47,6 +47,15 @@ impl<'a> Label<'a> {
         {
             return Label::new(&format!("{name} ({remark})"), unit);
         }
+        // So it does in `Temp (°F) LGR S/N: 1001` and `Temp (°F) #1001`.
+        if let Some((start, remark)) = header.split_once(") ")
+            && remark.contains([':', '#'])
+            && let Some((name, unit)) = start.rsplit_once('(')
+            && !name.is_empty()
+            && is_unit_of(name, unit)
+        {
+            return Label::new(&format!("{} {remark}", name.trim_end()), unit);
+        }
         let in_parentheses = (split_unit(header, "(", ')').or(split_unit(header, "（", '）')))
             .filter(|(name, unit)| is_unit_of(name, unit.trim()));
         let (name, unit) =

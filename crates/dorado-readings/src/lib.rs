@@ -34,6 +34,6 @@ pub use label::Label;
 pub use reading::{DecodeError, DuplicateField, Field, Reading};
 pub use request_target::extract_query;
 pub use unit_symbols::{is_same_unit, is_unit, is_unit_of};
-pub use units::find_unit_in_name;
+pub use units::{SENDER_TYPE_NAMES, find_ambient_unit, find_unit_in_name, is_ambient_sender};
 pub use upload::UploadForm;
 pub use value::{MISSING_NUMBER, Number, Value, is_missing_spelling};

@@ -1,5 +1,8 @@
 //! The units of the fields of the Weather Underground and Ecowitt protocols.
 
+/// The fields that name the console or the program that has sent a reading.
+pub const SENDER_TYPE_NAMES: [&str; 2] = ["stationtype", "softwaretype"];
+
 /// Names that spell their unit, without the digits that number a sensor.
 const SELF_DESCRIBING_NAMES: &[(&str, &[&str])] = &[
     (
@@ -55,6 +58,17 @@ const PROTOCOL_NAMES: &[(&str, &[&str])] = &[
 /// Returns the unit that `name` spells, as `tempf` does, or the empty string.
 pub fn find_unit_in_name(name: &str) -> &'static str {
     find_unit(SELF_DESCRIBING_NAMES, name).unwrap_or_default()
+}
+
+/// Returns the unit of `name` in a reading of an Ambient Weather console, if that is not the one that `name`
+/// spells. Ambient defines `hourlyrainin` as a rate, and Ecowitt as an amount.
+pub fn find_ambient_unit(name: &str) -> Option<&'static str> {
+    name.eq_ignore_ascii_case("hourlyrainin").then_some("in/h")
+}
+
+/// Returns true if `sender_type`, the value of one of [`SENDER_TYPE_NAMES`], names such a console.
+pub fn is_ambient_sender(sender_type: &str) -> bool {
+    sender_type.to_ascii_lowercase().starts_with("ambweather")
 }
 
 /// Returns the unit of the field `name` of an upload, or the empty string if it is unknown.

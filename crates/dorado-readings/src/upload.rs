@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use crate::{
     Field, Label, MISSING_NUMBER, Reading, Value, is_missing_spelling,
     time::{TimeError, TimeOptions},
-    units::find_protocol_unit,
+    units::{SENDER_TYPE_NAMES, find_ambient_unit, find_protocol_unit, is_ambient_sender},
 };
 
 /// Further numbers for a missing value. No field with a unit in the protocols can have them.
@@ -156,11 +156,9 @@ impl<'a> UploadForm<'a> {
 
     /// Weather Underground specifies percent for soil moisture and leaf wetness, but WeeWX sends
     /// centibars and an index from 0 to 15. So only an Ecowitt upload has a known unit for them.
-    ///
-    /// Ambient Weather defines `hourlyrainin` as a rate, and Ecowitt as an amount.
     fn find_unit(&self, name: &str) -> &'static str {
-        if name.eq_ignore_ascii_case("hourlyrainin") && self.is_from_ambient_console() {
-            return "in/h";
+        if let Some(unit) = find_ambient_unit(name).filter(|_| self.is_from_ambient_console()) {
+            return unit;
         }
         let stem = name.trim_end_matches(|c: char| c.is_ascii_digit());
         let depends_on_client =
@@ -172,8 +170,7 @@ impl<'a> UploadForm<'a> {
     }
 
     fn is_from_ambient_console(&self) -> bool {
-        let mut types = self.list_values("stationtype").chain(self.list_values("softwaretype"));
-        types.any(|name| name.to_ascii_lowercase().starts_with("ambweather"))
+        SENDER_TYPE_NAMES.iter().flat_map(|name| self.list_values(name)).any(is_ambient_sender)
     }
 
     /// Returns the number of parameters.

@@ -204,3 +204,14 @@ fn day_has_one_row_if_clocks_change_across_midnight() {
     let expected = ["2019-04-01T04:30:00Z reading_count:3"];
     assert_eq!(aggregate_rows(BucketSize::Day, toronto, &times.map(|time| (time, ""))), expected);
 }
+
+#[test]
+fn pressure_in_a_unit_of_length_is_not_converted_as_rain() {
+    let members =
+        r#""Pressure[in]":30.05,"baro_trend[in/h]":0.02,"rain[in]":1,"rainRate[cm/h]":0.36"#;
+    assert_eq!(
+        project_members(members, UnitSystem::Metric),
+        "Pressure[in]:30.05,baro_trend[in/h]:0.02,rain[mm]:25.4,rain_rate[mm/h]:3.6"
+    );
+    assert_eq!(project_members(r#""Luftdruck[mm]":760"#, UnitSystem::Us), "Luftdruck[mm]:760");
+}

@@ -63,10 +63,17 @@ const QUANTITIES: [&[Unit]; 7] = [
         scale_unit(&["in", "inch", "inches"], 25.4),
         scale_unit(&["cm"], 10.0),
     ],
-    &[scale_unit(&["mm/h", "mm/hr"], 1.0), scale_unit(&["in/h", "in/hr"], 25.4)],
+    &[
+        scale_unit(&["mm/h", "mm/hr"], 1.0),
+        scale_unit(&["in/h", "in/hr"], 25.4),
+        scale_unit(&["cm/h", "cm/hr"], 10.0),
+    ],
     &[scale_unit(&["m"], 1.0), scale_unit(&["ft", "feet"], 0.3048)],
     &[scale_unit(&["km"], 1.0), scale_unit(&["mi", "mile", "miles"], 1.609_344)],
 ];
+
+/// Words of a name that has a pressure. Its `in` or `mm` is of mercury or of water, and no length.
+const PRESSURE_WORDS: [&str; 8] = ["press", "baro", "altim", "slp", "qnh", "qfe", "druck", "presi"];
 
 struct Spelling {
     text: &'static str,
@@ -96,15 +103,19 @@ pub(super) struct Conversion {
 }
 
 impl Conversion {
-    /// Returns `None` if `unit` is unknown, or the same in both systems, as `%` is.
-    pub fn find(unit: &str, system: UnitSystem) -> Option<Conversion> {
+    /// Returns `None` if `unit` is unknown, or the same in both systems, as `%` is, or if the field `name`
+    /// has another quantity than `unit`.
+    pub fn find(name: &str, unit: &str, system: UnitSystem) -> Option<Conversion> {
         let normalized = normalize_unit(unit);
         // The letter case of one letter matters: `M` is no metre.
         let known = SPELLINGS.iter().find(|known| {
             known.normalized == normalized
                 || unit.len() > 2 && known.text.eq_ignore_ascii_case(unit)
         })?;
-        Some(Conversion { source: known.unit, target: &known.quantity[system as usize] })
+        let is_pressure = || PRESSURE_WORDS.iter().any(|word| name.to_lowercase().contains(word));
+        let is_column_height = ["mm", "mm/h"].contains(&known.quantity[0].spellings[0]);
+        let target = &known.quantity[system as usize];
+        (!is_column_height || !is_pressure()).then_some(Conversion { source: known.unit, target })
     }
 
     pub fn get_target_unit(self) -> &'static str {

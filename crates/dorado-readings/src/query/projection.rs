@@ -46,7 +46,7 @@ impl Projector {
         };
         let unit = Some(label.get_unit()).filter(|unit| !unit.is_empty());
         let unit = unit.unwrap_or_else(|| find_unit_in_name(name));
-        let conversion = Conversion::find(unit, system);
+        let conversion = Conversion::find(name, unit, system);
         let unit = conversion.map_or(unit, |conversion| conversion.get_target_unit());
         Some(FieldRule {
             label: Label::new(common_name.as_deref().unwrap_or(name), unit),

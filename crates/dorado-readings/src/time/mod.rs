@@ -13,7 +13,7 @@ use jiff::{
 };
 
 use self::spelling::{CivilTime, parse_spelling};
-pub use self::zone::{HeaderZone, InvalidZone, ZoneLabel, parse_time_zone};
+pub use self::zone::{HeaderZone, InvalidZone, ZoneLabel, find_named_zone, parse_time_zone};
 
 /// The order of the parts of a date that has only numbers and does not start with a full year.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -117,6 +117,20 @@ pub fn parse_time_zone(text: &str) -> Result<TimeZone, InvalidZone> {
     Ok(zone)
 }
 
+/// Returns the zone of the time zone database that `header` names, as in `Date (Asia/Seoul)`, if there is one.
+pub fn find_named_zone(header: &str) -> Option<TimeZone> {
+    let tokens = header.split(|c: char| !c.is_ascii_alphanumeric() && !"/_+-".contains(c));
+    // `time_Europe/Berlin` and `Date/Europe/Berlin` have the name after another word.
+    let find_zone = |token: &str| {
+        let starts = token.match_indices(['/', '_', '-']).map(|(index, _)| index + 1);
+        let names = [0].into_iter().chain(starts).map(|start| &token[start..]);
+        names.filter(|name| name.contains('/')).find_map(|name| parse_time_zone(name).ok())
+    };
+    let mut zones = tokens.filter_map(find_zone);
+    let first = zones.next()?;
+    zones.all(|other| other == first).then_some(first)
+}
+
 impl ZoneLabel {
     /// Returns the label for an abbreviation in any letter case.
     pub fn from_abbreviation(word: &str) -> Option<ZoneLabel> {

@@ -83,7 +83,7 @@ impl<'a> Converter<'a> {
             .map(|(_, message)| message);
         let errors = (self.layout.ambiguities.iter().chain(flag_messages))
             .map(|message| anyhow!("{message}"));
-        for error in errors.chain(self.times.check_file().err()) {
+        for error in errors.chain(self.times.check_file(&self.layout).err()) {
             self.ambiguities.add_error(None, &error);
         }
         let outliers: Vec<_> = (self.layout.fields.iter())
@@ -202,9 +202,10 @@ impl<'a> Converter<'a> {
                 };
                 self.sentinels[column.index].add_number(number, value, decimals);
             }
-            let label = match cell_unit {
-                "" => column.label.as_borrowed(),
-                unit => Label::new(column.label.get_name(), unit),
+            let row_unit = || column.row_unit.as_ref()?.select_unit(cells);
+            let label = match Some(cell_unit).filter(|unit| !unit.is_empty()).or_else(row_unit) {
+                Some(unit) => Label::new(column.label.get_name(), unit),
+                None => column.label.as_borrowed(),
             };
             fields.push(Field { label, value });
         }
@@ -251,7 +252,7 @@ impl RowSink for Converter<'_> {
         self.undecided_headers = is_undecided.then(|| headers.to_vec());
         self.column_types.resize_with(headers.len(), ColumnTypes::default);
         self.sentinels.resize_with(headers.len(), SentinelStatistics::default);
-        self.times.set_header_zone(self.layout.header_zone);
+        self.times.set_header_zone(&self.layout);
         Ok(())
     }
 

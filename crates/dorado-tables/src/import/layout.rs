@@ -14,6 +14,7 @@ use super::{
         is_minute_name, is_month_name, is_time_of_day_name, list_headers, matches_header,
         normalize_name,
     },
+    row_units::RowUnit,
     source::Cell,
     time_reader::is_zone,
     zone_columns::ZoneColumn,
@@ -56,6 +57,7 @@ pub struct FieldColumn {
     pub header: String,
     pub label: Label<'static>,
     pub has_unit: bool,
+    pub row_unit: Option<RowUnit>,
     /// From `--decimal-mark NAME=MARK`.
     pub decimal_mark: Option<DecimalMark>,
     /// True for a latitude or a longitude, which is below 1,000 and so has no thousands.
@@ -84,6 +86,7 @@ impl FieldColumn {
         let header = &headers[index];
         let (prefix, name) = split_type_prefix(header);
         let label = create_label(name, options, is_export, is_minimum(name, headers));
+        let has_unit_flag = options.units.iter().any(|(other, _)| matches_header(name, other));
         let select_values = |values: &[String]| -> Vec<String> {
             let select = |text: &String| match text.rsplit_once('=') {
                 Some((name, value)) if matches_header(header, name) => value.to_owned(),
@@ -118,6 +121,7 @@ impl FieldColumn {
             doubtful_numbers,
             index,
             header: header.to_owned(),
+            row_unit: RowUnit::find(name, headers).filter(|_| !is_export && !has_unit_flag),
             has_unit: !label.get_unit().is_empty(),
             label,
             decimal_mark: (options.column_decimal_marks.iter())

@@ -6,6 +6,7 @@
 //! A fault of one row rejects that row. Anything that could change the meaning of many rows, such
 //! as an unknown time zone, is an error that names the flag that resolves it.
 
+mod absolute_times;
 mod ambiguities;
 mod cells;
 mod conflicts;
@@ -22,6 +23,7 @@ mod marked_rows;
 mod notation;
 mod profile;
 mod restore;
+mod row_units;
 mod schema;
 mod sentinels;
 mod sort;

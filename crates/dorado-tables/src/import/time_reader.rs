@@ -3,11 +3,14 @@
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use dorado_readings::time::{DateOrder, HeaderZone, TimeError, TimeFormat, TimeOptions, ZoneLabel};
+use dorado_readings::time::{
+    DateOrder, HeaderZone, TimeError, TimeFormat, TimeOptions, ZoneLabel, find_named_zone,
+};
 use jiff::{Timestamp, tz::TimeZone};
 
 use super::{
     ImportOptions, RepeatedHour,
+    absolute_times::AbsoluteTimes,
     convert::RowResult,
     file_order::StationHistory,
     headers::format_flag_names,
@@ -42,6 +45,7 @@ pub struct TimeReader<'a> {
     /// By station, a first or duplicate time that occurs twice, until a later row has stepped back.
     undecided_times: BTreeMap<String, String>,
     forms: TimeForms,
+    absolute_times: AbsoluteTimes,
     /// While every time is a midnight, the result of checking them as dates. Afterwards `None`.
     midnight_check: Option<anyhow::Result<()>>,
 }
@@ -63,12 +67,15 @@ impl<'a> TimeReader<'a> {
             previous_times,
             undecided_times: BTreeMap::new(),
             forms: TimeForms::default(),
+            absolute_times: AbsoluteTimes::default(),
             midnight_check: Some(Ok(())),
         }
     }
 
-    /// Applies what the header says about the zone. Its offset takes precedence over `--time-zone`.
-    pub fn set_header_zone(&mut self, header_zone: Option<HeaderZone>) {
+    /// Applies what the header says about the zone. Its offset, or its zone's name, takes precedence over
+    /// `--time-zone`.
+    pub fn set_header_zone(&mut self, layout: &Layout) {
+        let header_zone = layout.header_zone;
         let zone_name = self.options.time.time_zone.as_ref().and_then(TimeZone::iana_name);
         self.parser.zone_label = match header_zone {
             Some(HeaderZone::Offset(offset)) => {
@@ -76,6 +83,10 @@ impl<'a> TimeReader<'a> {
                 None
             }
             Some(HeaderZone::Label(label)) => Some(label),
+            None if let Some(zone) = find_named_zone(&layout.time_headers.join("; ")) => {
+                self.parser.time_zone = Some(zone);
+                None
+            }
             None => (zone_name.filter(|name| AMBIGUOUS_ZONE_NAMES.contains(name)))
                 .and_then(ZoneLabel::from_abbreviation),
         };
@@ -83,7 +94,19 @@ impl<'a> TimeReader<'a> {
     }
 
     /// Fails if the whole file has shown that times were read with a doubtful meaning.
-    pub fn check_file(&self) -> anyhow::Result<()> {
+    pub fn check_file(&self, layout: &Layout) -> anyhow::Result<()> {
+        if let Some((field, difference_s)) = self.absolute_times.find_contradiction(&layout.fields)
+        {
+            let names = Vec::from_iter(layout.time_headers.iter().map(String::as_str));
+            bail!(
+                "column {} differs by {} minutes from the time that --time-zone gives its row: set \
+                 --time-column {} to use that column, or --time-column {} if it is another time",
+                quote_text(&field.header),
+                difference_s.abs() / 60,
+                format_flag_names(&[&field.header]),
+                format_flag_names(&names)
+            );
+        }
         if let Some(text) = self.undecided_times.values().next() {
             bail!(
                 "time {} occurs twice, and the order of the rows does not show which is meant: set \
@@ -314,7 +337,7 @@ impl<'a> TimeReader<'a> {
 
     /// Fails if `--time-zone` has turned `text` into `time`, and the file states another zone.
     fn check_zone_columns(
-        &self,
+        &mut self,
         text: &str,
         time: Timestamp,
         layout: &Layout,
@@ -367,6 +390,9 @@ impl<'a> TimeReader<'a> {
                     quote_text(zone_text)
                 );
             }
+        }
+        if !has_time_flag {
+            self.absolute_times.add_row(&layout.fields, cells, time, uses_zone);
         }
         Ok(())
     }

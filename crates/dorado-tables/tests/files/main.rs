@@ -9,6 +9,7 @@ mod fractions;
 mod import;
 mod layouts;
 mod restore;
+mod row_units;
 mod sort;
 mod sources;
 mod spellings;

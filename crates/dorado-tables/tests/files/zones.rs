@@ -82,3 +82,36 @@ fn parquet_instants_ignore_the_time_zone_in_every_codec() {
         assert_eq!(import_time(file, PACIFIC_TIME).as_deref(), Ok("01:00"));
     }
 }
+
+#[test]
+fn name_of_a_zone_in_the_header_of_the_time_applies() {
+    for (header, expected) in [
+        ("Date (Asia/Seoul);temp", "03:00"),
+        ("time [America/Argentina/Buenos_Aires];temp", "15:00"),
+        ("Date/Time, US/Pacific;temp", "19:00"),
+        ("time;temp\nAsia/Seoul;degC", "03:00"),
+        ("Date/Time;temp", "12:00"),
+    ] {
+        let time = import_time(format!("{header}\n2026-05-19 12:00:00;21.5\n"), "UTC");
+        assert_eq!(time.as_deref(), Ok(expected), "{header}");
+    }
+}
+
+#[test]
+fn column_with_the_same_time_in_utc_must_agree_with_the_zone() {
+    for (header, cells) in [
+        ("observed", ["2026-07-14T11:00:00Z", "2026-07-14T12:00:20Z"]),
+        ("observed_utc", ["2026-07-14 11:00", "2026-07-14 12:00"]),
+        ("ts", ["1784026800", "1784030400"]),
+    ] {
+        let [first, second] = cells;
+        let contents = format!(
+            "date,time,{header},temp\n2026-07-14,12:00,{first},1\n2026-07-14,13:00,{second},2\n"
+        );
+        let error = import_time(&contents, "Europe/Berlin").unwrap_err();
+        assert!(error.contains("differs by 60 minutes"), "{error}");
+        assert_eq!(import_time(&contents, "+01:00").as_deref(), Ok("11:00"));
+    }
+    let gusts = "date,time,gust_time\n2026-07-14,12:00,2026-07-14T09:45Z\n2026-07-14,13:00,2026-07-14T10:52Z\n";
+    assert_eq!(import_time(gusts, "Europe/Berlin").as_deref(), Ok("10:00"));
+}

@@ -222,3 +222,44 @@ async fn statistics_and_latest_readings_omit_rows_that_depend_on_an_unavailable_
     assert_eq!(run_question("--latest --station b", 0).await, expected);
     cluster.run_dorado("readings --aggregate mean").await.assert_exit(2, "--every");
 }
+
+#[tokio::test]
+async fn follow_prints_each_reading_that_is_stored_after_its_first_answer() {
+    let cluster = Cluster::start(14, "").await;
+    let now = Timestamp::now();
+    let put_reading = async |station: &str, age_s: u64| {
+        let key = format!("{station}/{:.3}", now - Duration::from_secs(age_s));
+        let value = format!(r#"{{"$v":1,"age":{age_s}}}"#);
+        write_records(&cluster.create_client(0), &Records::from_iter([(key, value.into())])).await;
+    };
+    for (station, flags, late_ages_s) in
+        [("a", "--latest", [300, 200, 100]), ("b", "--last 30d", [900_000, 7200, 100])]
+    {
+        put_reading(station, 900).await;
+        put_reading(station, 600).await;
+        let mut follower =
+            cluster.spawn_dorado(&format!("readings --follow --station {station} {flags}"));
+        follower.wait_for_text(r#""age":600"#).await;
+        for age_s in late_ages_s {
+            put_reading(station, age_s).await;
+        }
+        for age_s in late_ages_s {
+            follower.wait_for_text(&format!(r#""age":{age_s}}}"#)).await;
+        }
+        let expected_count = late_ages_s.len() + if flags == "--latest" { 1 } else { 2 };
+        assert_eq!(follower.read_text().matches("age").count(), expected_count);
+    }
+}
+
+#[tokio::test]
+async fn import_reports_damage_that_makes_a_decoder_panic() {
+    let cluster = Cluster::start(14, "").await;
+    for (contents, message) in [
+        // The length of the first string in its dictionary page is too high.
+        (&include_bytes!("../fixtures/short-dictionary.parquet")[..], "damaged"),
+        (include_bytes!("../fixtures/latin-1-column.sdb"), "not UTF-8"),
+    ] {
+        fs::write(cluster.get_path("input"), contents).unwrap();
+        cluster.run_dorado("import input --station a").await.assert_exit(1, message);
+    }
+}

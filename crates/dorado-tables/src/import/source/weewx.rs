@@ -8,40 +8,10 @@ use jiff::Timestamp;
 use rusqlite::{Connection, OpenFlags, types::Value as SqlValue};
 
 use super::{Cell, RowSink};
+use crate::import::row_units::{UNIT_SYSTEMS, find_weewx_units};
 
 /// WeeWX cannot commit during a query, so each one reads only this many rows.
 const BATCH_ROW_COUNT: usize = 1000;
-/// The values of `usUnits` for US, METRIC and METRICWX.
-const UNIT_SYSTEMS: [i64; 3] = [0x01, 0x10, 0x11];
-/// The unit in each system, and its columns without a sensor's number, from `weewx.units` of 5.5.2.
-const UNIT_GROUPS: &[([&str; 3], &str)] = &[
-    (
-        ["degF", "degC", "degC"],
-        "appTemp dewpoint extraTemp heatindex heatingTemp highOutTemp humidex inDewpoint inTemp \
-         leafTemp lowOutTemp outTemp outWetbulb soilTemp THSW windchill",
-    ),
-    (["inHg", "mbar", "mbar"], "altimeter barometer pressure"),
-    (["inHg/h", "mbar/h", "mbar/h"], "altimeterRate barometerRate pressureRate"),
-    (["ft", "m", "m"], "altitude cloudbase"),
-    (
-        ["in", "cm", "mm"],
-        "dayRain ET hail hourRain monthRain rain rain24 snow snowDepth stormRain totalRain yearRain",
-    ),
-    (["in/h", "cm/h", "mm/h"], "hailRate rainRate snowRate"),
-    (["mi", "km", "km"], "lightning_distance windrun"),
-    (["mph", "km/h", "m/s"], "wind windGust windSpeed windSpeed10"),
-    (["%"; 3], "cloudcover extraHumid inHumidity outHumidity pop rxCheckPercent snowMoisture"),
-    (["ppm"; 3], "co co2 nh3 o3 pb so2"),
-    (["V"; 3], "consBatteryVoltage heatingVoltage referenceVoltage supplyVoltage"),
-    (["s"; 3], "daySunshineDur rainDur sunshineDur"),
-    (["deg"; 3], "gustdir vecdir windDir windDir10 windGustDir"),
-    (["lx"; 3], "illuminance"),
-    (["min"; 3], "interval"),
-    (["W/m2"; 3], "maxSolarRad radiation"),
-    (["ug/m3"; 3], "no2 pm1_0 pm2_5 pm10_0"),
-    (["dB"; 3], "noise"),
-    (["cbar"; 3], "soilMoist"),
-];
 
 pub fn read_rows(path: &Path, sink: &mut dyn RowSink) -> anyhow::Result<()> {
     let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
@@ -55,9 +25,9 @@ pub fn read_rows(path: &Path, sink: &mut dyn RowSink) -> anyhow::Result<()> {
     // A column has a header for each of its units, as the system may change between rows.
     let mut headers = vec!["dateTime".to_owned()];
     let mut fields = Vec::new();
-    for (index, name) in statement.column_names().enumerate().skip(3) {
+    for (index, name) in (3..).zip(read_column_names(&connection)?.iter().map(String::as_str)) {
         if !["dateTime", "usUnits"].contains(&name) {
-            let header_indices = find_units(name).map(|unit| {
+            let header_indices = find_weewx_units(name).map(|unit| {
                 let header = Label::new(name, unit).to_string();
                 if headers.last() != Some(&header) {
                     headers.push(header);
@@ -108,11 +78,12 @@ pub fn read_rows(path: &Path, sink: &mut dyn RowSink) -> anyhow::Result<()> {
     }
 }
 
-/// Returns the unit of the column `name` in each system, or empty strings if WeeWX defines none.
-fn find_units(name: &str) -> [&'static str; 3] {
-    let stem = name.strip_suffix(|c: char| c.is_ascii_digit()).unwrap_or(name);
-    let has_name = |names: &str| names.split(' ').any(|other| other == name || other == stem);
-    UNIT_GROUPS.iter().find(|(_, names)| has_name(names)).map_or([""; 3], |(units, _)| *units)
+/// Returns the names of the columns of `*`. The statement's own method panics on one that is not UTF-8.
+fn read_column_names(connection: &Connection) -> anyhow::Result<Vec<String>> {
+    let mut statement =
+        connection.prepare("SELECT name FROM pragma_table_xinfo('archive') WHERE hidden != 1")?;
+    let names = statement.query_map([], |row| row.get(0))?.collect::<Result<_, _>>();
+    names.context("a column of the table archive has a name that is not UTF-8")
 }
 
 fn convert_value(value: &SqlValue) -> Cell<'_> {

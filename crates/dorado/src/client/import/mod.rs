@@ -82,8 +82,9 @@ fn sort_files(
     let (mut last_layout, mut unknown_names) = (String::new(), None);
     let mut previous_times = Default::default();
     for path in files {
-        let summary =
-            read_file(path, options, sink.read_bytes.clone(), &mut previous_times, &mut sink)?;
+        let summary = report_panic_as_damage(path, || {
+            read_file(path, options, sink.read_bytes.clone(), &mut previous_times, &mut sink)
+        })?;
         sink.report.bar.suspend(|| {
             if !summary.layout.is_empty() && summary.layout != last_layout {
                 eprintln!("{}: {}", path.display(), summary.layout);
@@ -280,4 +281,20 @@ fn collect_batch(
         batch.push(first);
     }
     Ok(batch)
+}
+
+/// Runs `read`. The Parquet decoder panics on some damaged pages, and a release build cannot unwind, so a
+/// panic ends the process as an error of `path` does.
+fn report_panic_as_damage<T>(path: &std::path::Path, read: impl FnOnce() -> T) -> T {
+    let (default_hook, path) = (std::panic::take_hook(), path.to_owned());
+    std::panic::set_hook(Box::new(move |panic| {
+        let (path, panic) = (path.display(), panic.to_string().replace('\n', " "));
+        eprintln!(
+            "error: {path}: the file is probably damaged, and nothing was written: its decoder {panic}"
+        );
+        std::process::exit(1);
+    }));
+    let output = read();
+    std::panic::set_hook(default_hook);
+    output
 }

@@ -10,12 +10,13 @@ use anyhow::{Context, bail};
 use csv::StringRecord;
 use dorado_readings::{
     Label, is_unit, is_unit_of,
-    time::{HeaderZone, TimeError, TimeOptions},
+    time::{HeaderZone, TimeError, TimeOptions, find_named_zone},
 };
 
 use super::{
-    aligned::{Alignment, Spacing, find_column, get_cell, list_positions, split_line},
+    aligned::{Alignment, Spacing, get_cell, list_positions, split_line},
     rows::{Dialect, Rows, is_decoration, is_unit_row, starts_with_digit, trim_unit},
+    sample_row::{Row, join_words},
     shape::TableShape,
 };
 use crate::{
@@ -50,35 +51,8 @@ pub struct Header {
     pub shape: TableShape,
     /// A name below which `min` may be the unit or a statistic.
     undecided_unit_name: Option<String>,
-}
-
-/// A row of the sample.
-struct Row {
-    cells: StringRecord,
-    /// The characters that each cell occupies, if the columns are aligned.
-    positions: Vec<Range<usize>>,
-    /// True if the line starts with `"1"`.
-    has_first_row_name: bool,
-}
-
-impl Row {
-    /// Returns the cells by the columns of `header`.
-    fn align_cells(&self, header: &Row) -> Option<StringRecord> {
-        let mut cells = vec![String::new(); header.cells.len()];
-        for (index, cell) in self.cells.iter().enumerate() {
-            let index = match self.positions.get(index) {
-                Some(position) if self.cells.len() != cells.len() => {
-                    find_column(&header.positions, position)?
-                }
-                _ => index,
-            };
-            if !cell.trim().is_empty() {
-                let target = cells.get_mut(index)?;
-                *target = join_words(target, cell);
-            }
-        }
-        Some(cells.into())
-    }
+    /// True if names repeat, and the words of an adjacent row of names belong to no certain columns.
+    has_unaligned_names: bool,
 }
 
 /// Returns the first row that names the time and is followed by one that has a time. Failing that,
@@ -123,6 +97,12 @@ pub fn find_header(sample: &[u8], options: &ImportOptions) -> anyhow::Result<Hea
             .count();
         header
     });
+    if header.as_ref().is_some_and(|header| header.has_unaligned_names) {
+        bail!(
+            "the header has several rows, whose words are not aligned with each other: name the \
+             columns with --columns"
+        );
+    }
     if let Some(name) = header.as_ref().and_then(|header| header.undecided_unit_name.as_ref()) {
         bail!(
             "\"min\" below {} may be minutes or the minimum: set --unit {}, or --unit {}",
@@ -442,10 +422,17 @@ fn merge_rows(
             names.iter_mut().zip(&cells).for_each(|(name, cell)| *name = join_words(cell, name));
         }
     }
+    let mut adjacent_indices =
+        row_indices.start.checked_sub(1).into_iter().chain([row_indices.end]);
+    let has_unaligned_names = has_repeated_name(&names)
+        && adjacent_indices.any(|index| {
+            rows.get(index).is_some_and(|row| row.may_continue_names(header, &time_indices))
+                && align_row(index).is_none()
+        });
     for (index, (name, unit)) in names.iter_mut().zip(units.iter().flatten()).enumerate() {
         let unit = trim_unit(unit);
         let applies = match time_indices.contains(&index) {
-            true => HeaderZone::from_header(unit).is_some(),
+            true => HeaderZone::from_header(unit).is_some() || find_named_zone(unit).is_some(),
             false => Label::from_header(name).get_unit().is_empty() && !name.is_empty(),
         };
         let is_marker = UNIT_WORDS.contains(&unit.to_lowercase().as_str());
@@ -454,7 +441,7 @@ fn merge_rows(
         }
     }
     let shape = measure_shape(&rows[row_indices.end..], &time_indices, names.len());
-    Some(Header { dialect, row_indices, names, shape, undecided_unit_name })
+    Some(Header { dialect, row_indices, names, shape, undecided_unit_name, has_unaligned_names })
 }
 
 /// Returns true if `cell` is a unit that cannot be the name of a statistic.
@@ -467,10 +454,6 @@ fn is_unambiguous_unit(cell: &str) -> bool {
 fn has_repeated_name(names: &[String]) -> bool {
     let mut distinct_names = HashSet::new();
     !names.iter().filter(|name| !name.is_empty()).all(|name| distinct_names.insert(name))
-}
-
-fn join_words(first: &str, second: &str) -> String {
-    format!("{} {}", first.trim(), second.trim()).trim().to_owned()
 }
 
 /// Returns the header of `--columns`, with an empty name for each further column, and false if the
@@ -563,6 +546,7 @@ fn create_header(dialect: Dialect, names: &[String], column_count: usize) -> Hea
         names,
         shape: TableShape::default(),
         undecided_unit_name: None,
+        has_unaligned_names: false,
     }
 }
 

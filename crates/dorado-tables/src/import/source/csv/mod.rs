@@ -4,6 +4,7 @@ mod aligned;
 mod header;
 mod lines;
 mod rows;
+mod sample_row;
 mod shape;
 
 use std::io::Read;
