@@ -105,7 +105,7 @@ impl Follower {
         let print_rows = |mut rows: Vec<(RowId, ScanRecord)>, known_rows: &mut BTreeSet<RowId>| {
             rows.retain(|(id, _)| known_rows.insert(*id));
             let rows = Vec::from_iter(rows.into_iter().map(|(_, row)| (row.key, row.value)));
-            Ok(write_output(&encode_json_lines(&rows))?)
+            write_output(&encode_json_lines(&rows))
         };
         self.visit_rows(query, print_rows).await
     }
