@@ -7,9 +7,9 @@
 each `field` with names only, and only the command split at commas.
 
 **Fix.** The client drops the rows to which the peer gives no time, with or without a period. It still scans, because a question resumes only
-whole stations. It sends each text of `fields` together with its parts and without its unit, because a stored name may have commas or brackets.
+whole stations. The peer now matches each `field` as it is, by its parts and without its unit, for every client, because a stored name may have commas or brackets.
 
-**Cost.** A table no longer has `$key`: `scan` returns such keys. `fields="soil, north"` also selects a field `soil`, which a list avoids.
+**Cost.** A table no longer has `$key`: `scan` returns such keys. `fields="soil, north"` also selects a field `soil`.
 
 **Tests.** `test_keys_that_are_not_readings_are_omitted_as_by_the_command` and `test_fields_may_be_labels_or_separated_by_commas` in
-`python/tests/`. Both failed before the fix.
+`python/tests/`, and `query::field_may_be_a_label_or_a_list`. The first two failed before the fix.

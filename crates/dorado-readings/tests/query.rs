@@ -215,3 +215,11 @@ fn pressure_in_a_unit_of_length_is_not_converted_as_rain() {
     );
     assert_eq!(project_members(r#""Luftdruck[mm]":760"#, UnitSystem::Us), "Luftdruck[mm]:760");
 }
+
+#[test]
+fn field_may_be_a_label_or_a_list() {
+    let reading = Reading::decode(br#"{"$v":1,"a, b":1,"tempf[degF]":41,"uv":3}"#).unwrap();
+    assert_eq!(project_reading(&reading, None, &["tempf[degF]"]), "tempf[degF]:41");
+    assert_eq!(project_reading(&reading, None, &["UV, temperature[degC]"]), "tempf[degF]:41,uv:3");
+    assert_eq!(project_reading(&reading, None, &["a, b"]), "a, b:1");
+}

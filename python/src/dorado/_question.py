@@ -4,7 +4,6 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal, TypedDict
 
 from ._blocks import READING_COLUMNS
-from ._labels import remove_unit
 from ._scan import ScanRequest
 from ._times import Duration, Time, check_station, find_station_interval, format_period
 from ._transport import Transport
@@ -98,14 +97,10 @@ def create_request(transport: Transport, station: Stations, question: Question) 
 
 
 def _list_field_names(fields: str | Iterable[str] | None) -> list[str] | None:
-    """Keeps each text beside its parts, because a stored name may have commas or brackets."""
-    if (texts := _list_names("fields", fields)) is None:
-        return None
-    if isinstance(fields, str):
-        texts += [part.strip() for part in fields.split(",") if part.strip()]
-    if "" in texts:
+    names = _list_names("fields", fields)
+    if names is not None and "" in names:
         raise ValueError("fields has an empty name, expected names such as 'temperature'")
-    return list(dict.fromkeys([*texts, *map(remove_unit, texts)]))
+    return names
 
 
 def _list_names(argument: str, names: str | Iterable[str] | None) -> list[str] | None:

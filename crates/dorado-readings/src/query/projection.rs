@@ -54,9 +54,15 @@ impl Projector {
         })
     }
 
-    /// Returns a projector that has seen no label yet.
+    /// Returns a projector that has seen no label yet. A selected name may be a list with commas, and may
+    /// have a unit. It also counts as it is, because a stored name can have both.
     pub fn new(projection: &Projection) -> Projector {
-        let field_names = projection.field_names.iter().map(|name| name.to_ascii_lowercase());
+        let texts = projection.field_names.iter().map(|text| text.to_ascii_lowercase());
+        let texts = texts.flat_map(|text| {
+            Vec::from_iter(text.split(',').map(str::trim).chain([&*text]).map(str::to_owned))
+        });
+        let field_names =
+            texts.flat_map(|text| [Label::from_exported_header(&text).get_name().to_owned(), text]);
         Projector {
             field_names: field_names.collect(),
             units: projection.units,

@@ -90,7 +90,12 @@ impl Follower {
                 report_closed_losses(&summary.closed_losses);
                 self.known_losses.append(&mut summary.closed_losses);
                 report_missing_intervals("answer", &summary.missing);
-                if summary.complete { Ok(()) } else { Err(Interruption::Incomplete) }
+                if summary.complete {
+                    return Ok(());
+                }
+                // This peer may be the one that has lost the network.
+                self.client.prepare_retry(0).await;
+                Err(Interruption::Incomplete)
             }
             Err(error) if error.downcast_ref::<ClientError>().is_some_and(is_transient) => {
                 eprintln!("answer is incomplete: {error}");
