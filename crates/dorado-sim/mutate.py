@@ -212,6 +212,22 @@ MUTATIONS = {
         " && self.conditional_counter < version.counter",
         "",
     ),
+    "abandon_proposal_at_equal_counter": (
+        "dorado-core",
+        "if entry.ballot < last_ballot =>",
+        "if entry.version.counter < version.counter && entry.ballot < last_ballot =>",
+    ),
+    "put_follows_tombstone_at_its_counter": (
+        "dorado-core",
+        "write_id.with_delete_mark(value.is_none())",
+        "WriteId(write_id.0 | 1 << 63)",
+    ),
+    "delete_later_value_below_floor": ("dorado-core", "Some(current.ballot) > self.last_ballot", "false"),
+    "read_overwritten_put_below_floor": (
+        "dorado-core",
+        "highest.version.counter > counters.floor",
+        "!counters.is_sealed(highest.version)",
+    ),
     "accept_below_promise": ("dorado-core", "&& proposal.ballot >= promised", ""),
     "back_off_less_than_an_accept": ("dorado-node", "accept_time + self.ring", "self.ring"),
     "keep_undecodable_proposal": ("dorado-node", "undecodable_keys.push(set.key.clone());", ""),
@@ -230,7 +246,9 @@ MUTATIONS = {
 # Name: (package, target, test).
 SCENARIOS = "dorado-sim", "--test=scenarios"
 STORE = "dorado-storage", "--test=store"
+REGISTER_MODEL = "dorado-model", "--test=register"
 TESTS = {
+    "read_overwritten_put_below_floor": (*REGISTER_MODEL, "base_ends_with_a_read"),
     "promoted_spare_keeps_entries": (*SCENARIOS, "spare_that_missed_a_purge"),
     "spare_drops_former_fragments": (*SCENARIOS, "former_holder_hands_off_a_fragment"),
     "clients_take_spare_space": (*SCENARIOS, "load_is_refused_only_when"),
@@ -281,6 +299,15 @@ TESTS = {
     "accept_without_policy": (*SCENARIOS, "acceptance_applies_a_policy"),
     "merge_beyond_policy": (*SCENARIOS, "merge_of_partitions_expires_no"),
 }
+
+# The model check must find what the simulator finds.
+for name, test in {
+    "abandon_proposal_at_equal_counter": "two_puts_share_a_counter",
+    "put_follows_tombstone_at_its_counter": "base_ends_with_a_put_between",
+    "delete_later_value_below_floor": "base_ends_with_a_put_and_a_delete",
+}.items():
+    MUTATIONS[f"model_{name}"] = MUTATIONS[name]
+    TESTS[f"model_{name}"] = (*REGISTER_MODEL, test)
 
 
 def find_source_file(tree: Path, name: str) -> Path:

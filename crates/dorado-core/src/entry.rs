@@ -19,10 +19,26 @@ impl WriteId {
     /// The low bits must stay random, because they select page segments and the shares of a repair.
     const UPLOAD_BIT_INDEX: u32 = 32;
 
+    /// Orders each delete above every put with its counter.
+    const DELETE_BIT_INDEX: u32 = 63;
+
+    fn with_bit(self, bit_index: u32, is_set: bool) -> WriteId {
+        WriteId(self.0 & !(1 << bit_index) | u64::from(is_set) << bit_index)
+    }
+
+    /// Sets or clears the bit that is 1 for a delete. No put can then follow a tombstone at its counter.
+    pub fn with_delete_mark(self, is_delete: bool) -> WriteId {
+        self.with_bit(Self::DELETE_BIT_INDEX, is_delete)
+    }
+
+    /// Returns the bit of [`WriteId::with_delete_mark`].
+    pub fn has_delete_mark(self) -> bool {
+        self.0 >> Self::DELETE_BIT_INDEX == 1
+    }
+
     /// Sets or clears the bit that is 1 for a conditional write only if it is an upload.
     pub fn with_upload_mark(self, is_upload: bool) -> WriteId {
-        let other_bits = self.0 & !(1 << Self::UPLOAD_BIT_INDEX);
-        WriteId(other_bits | u64::from(is_upload) << Self::UPLOAD_BIT_INDEX)
+        self.with_bit(Self::UPLOAD_BIT_INDEX, is_upload)
     }
 
     /// Returns the bit of [`WriteId::with_upload_mark`].

@@ -6,7 +6,7 @@ use dorado_model::{
         Event::*,
         IS_LINEARIZABLE, KEEPS_FRAGMENTS, KEEPS_SETTLED,
         Mutation::{self, *},
-        Operation::*,
+        Operation::{self, *},
         RegisterModel,
     },
     search::{Model, check_model},
@@ -16,9 +16,12 @@ const DEFAULT: RegisterModel = RegisterModel {
     holder_count: 3,
     has_initial_value: true,
     operations: &[],
+    stalled_writer_count: 0,
     max_prepare_count: 3,
     events: &[],
+    other_tombstone_counter: 0,
     tracks_fragments: false,
+    tracks_bases: false,
     mutation: None,
 };
 const ABSENT_KEY: RegisterModel = RegisterModel { has_initial_value: false, ..DEFAULT };
@@ -60,29 +63,44 @@ fn put_swap_and_read_across_a_split() {
     check_variants(model, &[ForgetConditions]);
 }
 
+/// Checks a race of three writes that continues in a second epoch.
+fn check_race(operations: &'static [Operation; 3]) {
+    check_variants(RegisterModel { operations, events: &[Split], ..DEFAULT }, &[]);
+}
+
 #[test]
 fn swap_and_two_puts() {
-    check_variants(RegisterModel { operations: &[Swap, Put, Put], ..DEFAULT }, &[]);
+    check_race(&[Swap, Put, Put]);
 }
 
 #[test]
 fn swap_a_put_and_a_delete() {
-    check_variants(RegisterModel { operations: &[Swap, Put, Delete], ..DEFAULT }, &[]);
+    check_race(&[Swap, Put, Delete]);
 }
 
 #[test]
 fn two_swaps_and_a_put() {
-    check_variants(RegisterModel { operations: &[Swap, Swap, Put], ..DEFAULT }, &[]);
+    check_race(&[Swap, Swap, Put]);
 }
 
 #[test]
 fn two_swaps_and_a_delete() {
-    check_variants(RegisterModel { operations: &[Swap, Swap, Delete], ..DEFAULT }, &[]);
+    check_race(&[Swap, Swap, Delete]);
 }
 
 #[test]
 fn conditional_delete_a_swap_and_a_put() {
-    check_variants(RegisterModel { operations: &[DeleteIfPresent, Swap, Put], ..DEFAULT }, &[]);
+    check_race(&[DeleteIfPresent, Swap, Put]);
+}
+
+#[test]
+fn conditional_delete_and_two_swaps() {
+    check_race(&[Swap, Swap, DeleteIfUnchanged]);
+}
+
+#[test]
+fn conditional_delete_and_two_puts() {
+    check_race(&[Put, Put, DeleteIfUnchanged]);
 }
 
 #[test]
@@ -121,7 +139,74 @@ fn put_and_delete_during_a_purge() {
         max_prepare_count: 4,
         ..DEFAULT
     };
-    check_variants(model, &[IgnoreSeal, SealOnlyTombstones]);
+    check_variants(model, &[SealOnlyTombstones]);
+}
+
+/// The deletes of other keys start a purge that seals the counter of the racing writes.
+const SEALED_RACE: RegisterModel = RegisterModel {
+    events: &[PurgeStep; 3],
+    stalled_writer_count: 2,
+    other_tombstone_counter: 2,
+    ..DEFAULT
+};
+
+#[test]
+fn two_puts_share_a_counter_that_a_purge_seals() {
+    let model = RegisterModel {
+        operations: &[Put, Put],
+        events: &[PurgeStep; 2],
+        tracks_fragments: true,
+        ..SEALED_RACE
+    };
+    check_variants(model, &[]);
+}
+
+#[test]
+fn put_and_swap_share_a_counter_that_a_purge_seals() {
+    for operations in [&[Put, Swap], &[Swap, Put]] {
+        check_variants(RegisterModel { operations, ..SEALED_RACE }, &[]);
+    }
+}
+
+#[test]
+fn put_and_delete_share_a_counter_that_a_purge_seals() {
+    check_variants(RegisterModel { operations: &[Put, Delete], ..SEALED_RACE }, &[IgnoreSeal]);
+}
+
+#[test]
+fn two_deletes_share_a_counter_that_a_purge_seals() {
+    check_variants(RegisterModel { operations: &[Delete, Delete], ..SEALED_RACE }, &[]);
+}
+
+#[test]
+fn base_ends_with_a_put_between_two_deletes_of_its_counter() {
+    let model = RegisterModel {
+        operations: &[Delete, Put, Delete],
+        stalled_writer_count: 3,
+        tracks_bases: true,
+        ..DEFAULT
+    };
+    check_variants(model, &[]);
+}
+
+#[test]
+fn base_ends_with_a_put_and_a_delete_that_began_before_the_floor_rose() {
+    let operations = &[Put, Delete];
+    let model =
+        RegisterModel { operations, has_initial_value: false, tracks_bases: true, ..SEALED_RACE };
+    check_variants(model, &[]);
+}
+
+#[test]
+fn base_ends_with_a_read_of_an_overwritten_put() {
+    let model = RegisterModel {
+        operations: &[Put, Delete, Read],
+        events: &[PurgeStep],
+        other_tombstone_counter: 2,
+        tracks_bases: true,
+        ..ABSENT_KEY
+    };
+    check_variants(model, &[]);
 }
 
 #[test]
@@ -192,7 +277,7 @@ fn fragments_of_a_retried_put_survive_garbage_collection_after_a_split() {
 #[test]
 fn repeated_upload_competes_with_its_first_attempt_and_a_delete() {
     let operations = &[Upload, Upload, DeleteIfPresent];
-    check_variants(RegisterModel { operations, ..ABSENT_KEY }, &[]);
+    check_variants(RegisterModel { operations, tracks_bases: true, ..ABSENT_KEY }, &[]);
 }
 
 #[test]
@@ -223,7 +308,9 @@ fn sampled_schedules_of_seven_clients_with_every_event() {
             Split,
             Restart,
         ],
+        other_tombstone_counter: 2,
         tracks_fragments: true,
+        tracks_bases: true,
         ..DEFAULT
     };
     let (mut random, mut witnesses) = (1_u64, Default::default());

@@ -68,6 +68,17 @@ pub struct GetOperation {
     pub record: Option<Record>,
 }
 
+/// A read of a base that found no value.
+#[derive(Clone, Debug)]
+pub struct AbsentBase {
+    /// The key.
+    pub key: Key,
+    /// When the answer arrived.
+    pub returned: Tick,
+    /// The base.
+    pub base: Version,
+}
+
 /// A scan.
 #[derive(Clone, Debug)]
 pub struct ScanOperation {
@@ -90,6 +101,8 @@ pub struct History {
     pub rejections: Vec<Rejection>,
     /// Answered gets.
     pub gets: Vec<GetOperation>,
+    /// The bases without a value, in the order of their answers.
+    pub absent_bases: Vec<AbsentBase>,
     /// Scans, in the order of invocation.
     pub scans: Vec<ScanOperation>,
     /// Every retention policy that the operator has signed.

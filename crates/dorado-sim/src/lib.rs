@@ -26,8 +26,8 @@ pub use checkers::{
     check_repair_under_load, check_repair_without_sources, check_spares,
 };
 pub use cluster::{
-    ClientError, Cluster, ClusterOptions, Counters, CrashKind, Report, confirm_known_holders,
-    run_scenario,
+    ClientError, Cluster, ClusterOptions, CounterRace, Counters, CrashKind, PurgeStep, Report,
+    confirm_known_holders, run_scenario,
 };
 pub use dorado_node::messages;
 pub use executor::{Executor, Process, ProcessOptions};

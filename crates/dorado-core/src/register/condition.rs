@@ -51,10 +51,16 @@ impl Condition {
 
 /// Returns the version that names the state of a key with the entry `current`.
 ///
-/// For a key without a value it has a counter that every later write exceeds. That base holds until a higher
-/// counter is purged, because the key may then have been written and deleted.
+/// For a key without a value it has a counter that the tombstone of any later value exceeds. That base holds
+/// until a higher counter is purged, because the key may then have been written and deleted.
 pub fn get_base(current: Option<&Entry>, counters: &PurgeCounters) -> Version {
-    let counter = current.map_or(0, |entry| entry.version.counter).max(counters.floor);
-    let absent = Version { counter, write_id: ABSENT_WRITE_ID };
-    current.and_then(Entry::get_value_version).unwrap_or(absent)
+    let absent = |counter| Version { counter, write_id: ABSENT_WRITE_ID };
+    match current {
+        Some(entry) if !entry.is_tombstone => entry.version,
+        // A put can follow an unmarked tombstone at its counter, so only its version names that state.
+        Some(Entry { version, .. }) if version.counter > counters.floor => {
+            if version.write_id.has_delete_mark() { absent(version.counter) } else { *version }
+        }
+        _ => absent(counters.floor),
+    }
 }

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     acceptor::{KeyPromise, MAX_PROMISE_COUNT, PromiseTable, choose_round, may_accept},
     condition::{Condition, get_base},
-    proposer::{Decision, Proposer},
+    proposer::{Decision, Proposer, Release},
     reader_rounds::ReaderRound,
     tally::{
         confirms_read, find_chosen_entry, find_highest_entry, find_promised_ballot, is_never_chosen,

@@ -17,6 +17,15 @@ pub enum Decision {
     Unknown,
 }
 
+/// The fragments that a chosen entry makes garbage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Release {
+    /// Those of the versions below this entry of the write.
+    OlderVersions(Entry),
+    /// The pending ones with this id, which is never chosen from now on.
+    Write(WriteId),
+}
+
 /// The state of one write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Proposer {
@@ -34,7 +43,7 @@ impl Proposer {
     pub fn new(condition: Condition, value: Option<&[u8]>, write_id: WriteId) -> Proposer {
         let version = match condition {
             Condition::IsBelow(version) => version,
-            _ => Version { counter: 0, write_id },
+            _ => Version { counter: 0, write_id: write_id.with_delete_mark(value.is_none()) },
         };
         Proposer {
             condition,
@@ -144,14 +153,12 @@ impl Proposer {
                 {
                     return Some(Decision::Unknown);
                 }
-                Some(entry)
-                    if entry.version.counter < version.counter && entry.ballot < last_ballot =>
-                {
-                    return None;
-                }
+                // The proposal is derived from `chosen`, and a holder may have it.
+                Some(entry) if entry.ballot < last_ballot => return None,
                 // The proposal is no ancestor of `chosen`, and cannot be derived from it.
                 Some(_) => {
-                    self.entry.version = Version { counter: 0, write_id: generate_id() };
+                    let write_id = generate_id().with_delete_mark(self.entry.is_tombstone);
+                    self.entry.version = Version { counter: 0, write_id };
                     self.last_ballot = None;
                 }
             }
@@ -165,6 +172,24 @@ impl Proposer {
                 None
             }
             _ => Some(Decision::Failed(chosen.as_ref().and_then(Entry::get_value_version))),
+        }
+    }
+
+    /// Returns what the holders may drop after [`Proposer::handle_chosen`] has returned `decision` for
+    /// `chosen`. The write had `previous_id` before that call.
+    pub fn find_release(
+        &self,
+        previous_id: WriteId,
+        chosen: Option<Entry>,
+        decision: Option<Decision>,
+    ) -> Option<Release> {
+        let is_abandoned = match decision {
+            Some(decision) => decision != Decision::Unknown,
+            None => self.get_write_id() != previous_id,
+        };
+        match chosen.filter(|entry| entry.version.write_id == previous_id) {
+            Some(entry) => Some(Release::OlderVersions(entry)),
+            None => is_abandoned.then_some(Release::Write(previous_id)),
         }
     }
 
@@ -190,12 +215,22 @@ impl Proposer {
         !entry.is_tombstone && !self.entry.is_tombstone && entry.value_hash == self.entry.value_hash
     }
 
+    /// Returns true if the write would delete a value that may be later than a [base](super::get_base) with the
+    /// counter of the floor, and would leave that base true. Its last proposal already followed any lower ballot.
+    fn hides_later_value(&self, current: &Entry, counters: &PurgeCounters) -> bool {
+        self.entry.is_tombstone
+            && !current.is_tombstone
+            && self.entry.version.counter <= counters.floor
+            && Some(current.ballot) > self.last_ballot
+    }
+
     /// Returns true if the write's version may follow `current`. Only unconditional writes share a counter.
     fn may_replace(&self, current: Option<Entry>, counters: &PurgeCounters) -> bool {
         let version = self.entry.version;
         let is_next = match current {
             _ if self.has_fixed_version() => true,
             None => true,
+            Some(entry) if self.hides_later_value(&entry, counters) => false,
             Some(entry) if self.is_conditional() || entry.is_conditional() => {
                 entry.version.counter < version.counter
             }

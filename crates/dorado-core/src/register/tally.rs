@@ -30,12 +30,12 @@ pub fn find_promised_ballot(
 }
 
 /// Returns true if a reader may return `highest`, the highest entry of its quorum, now that `chosen` is chosen.
-/// A sealed write may take another version, so it never counts as overwritten.
+/// A write up to the floor may take another version, so it never counts as overwritten.
 pub fn confirms_read(chosen: &Entry, highest: &Entry, counters: &PurgeCounters) -> bool {
     chosen.version == highest.version
         || chosen.supersedes(highest.version)
             && !highest.is_conditional()
-            && !counters.is_sealed(highest.version)
+            && highest.version.counter > counters.floor
 }
 
 /// Returns true if no entry is chosen at `ballot`, given the [complete epochs](crate::region::Region::complete_epoch)

@@ -4,7 +4,7 @@ use dorado_core::{
     Entry, WriteId,
     purge::PurgeCounters,
     register::{
-        Ballot, Condition, Decision, KeyPromise, Proposer, choose_round, confirms_read,
+        Ballot, Condition, Decision, KeyPromise, Proposer, Release, choose_round, confirms_read,
         find_highest_entry, find_promised_ballot, get_base,
     },
 };
@@ -41,6 +41,7 @@ impl Client {
                 (Condition::HasBase(get_base(None, &PurgeCounters::default())), Some(&value[..]))
             }
             Operation::Swap => (Condition::HasVersion(INITIAL_VERSION), Some(&value[..])),
+            Operation::DeleteIfUnchanged => (Condition::HasVersion(INITIAL_VERSION), None),
             Operation::DeleteIfPresent => (Condition::IsPresent, None),
         };
         Client::Writer(Proposer::new(condition, value, write_id), None)
@@ -53,13 +54,25 @@ impl RegisterModel {
         state.calls[index].get_or_insert(Call {
             operation: self.operations[index],
             predecessor_mask,
+            base_count: state.bases.count_bases() as u8,
             response: None,
         });
     }
 
     fn finish_call(state: &mut State, index: usize, response: Option<Response>) {
         state.clients[index] = Client::Finished;
-        state.calls[index].iter_mut().for_each(|call| call.response = response);
+        let call = state.calls[index].as_mut().expect("the call has started");
+        call.response = response;
+        let base_count = std::mem::take(&mut call.base_count);
+        // A conditional delete has found a value, too.
+        let has_had_value = match response {
+            Some(Response::Acknowledged) => call.operation != Operation::Delete,
+            Some(Response::Read(value)) => value.is_some(),
+            _ => false,
+        };
+        if has_had_value {
+            state.bases.record_value(base_count.into());
+        }
     }
 
     fn get_writer_counters(&self, state: &State, client: Option<usize>) -> PurgeCounters {
@@ -166,8 +179,19 @@ impl RegisterModel {
                 Some(Response::Read(get_value(confirmed.or(chosen))))
             }
             Client::Writer(proposer, _) => {
-                let next_id = WriteId(proposer.get_write_id().0 + (1 << u8::BITS));
-                match proposer.handle_chosen(chosen, &counters, || next_id) {
+                let (write_id, had_proposal) = (proposer.get_write_id(), proposer.has_proposal());
+                let next_id = WriteId(write_id.0 + (1 << u8::BITS));
+                let decision = proposer.handle_chosen(chosen, &counters, || next_id);
+                let release = proposer.find_release(write_id, chosen, decision);
+                state.releases.extend(release.filter(|_| self.tracks_fragments));
+                // The tombstone of a sealed delete of an absent key may still be chosen, which changes nothing.
+                let is_idle_delete =
+                    chosen.is_none() && matches!(decision, Some(Decision::Succeeded(_)));
+                if had_proposal && !is_idle_delete && release == Some(Release::Write(write_id)) {
+                    state.abandoned_ids.push(write_id);
+                    state.abandoned_ids.sort();
+                }
+                match decision {
                     None => return,
                     Some(Decision::Succeeded(_)) => Some(Response::Acknowledged),
                     Some(Decision::Failed(_)) => Some(Response::ConditionFailed),

@@ -22,6 +22,8 @@ pub enum Operation {
     InsertWithBase,
     /// A put if the key has its initial value.
     Swap,
+    /// A delete if the key has its initial value.
+    DeleteIfUnchanged,
     /// A delete if the key has a value.
     DeleteIfPresent,
     /// A get.
@@ -42,6 +44,8 @@ pub struct Call {
     pub operation: Operation,
     /// A bit for each call that had its response when this one started.
     pub predecessor_mask: u8,
+    /// The bases that could have been read before this call started.
+    pub base_count: u8,
     pub response: Option<Response>,
 }
 
@@ -80,6 +84,9 @@ pub fn is_linearizable(
                 (Response::Acknowledged, own_value)
             }
             Operation::Swap if value == Some(INITIAL_VALUE) => (Response::Acknowledged, own_value),
+            Operation::DeleteIfUnchanged if value == Some(INITIAL_VALUE) => {
+                (Response::Acknowledged, None)
+            }
             Operation::DeleteIfPresent if value.is_some() => (Response::Acknowledged, None),
             _ => (Response::ConditionFailed, value),
         };

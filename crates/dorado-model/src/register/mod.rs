@@ -3,6 +3,7 @@
 //! A prepare or a read is one step on a quorum. An accept reaches each holder in a step of its own, at any
 //! later time of its epoch. An epoch ends on all holders at once: [`crate::cluster`] checks the fence.
 
+mod bases;
 mod client;
 mod history;
 mod range;
@@ -12,11 +13,12 @@ use std::collections::BTreeSet;
 use dorado_core::{
     Entry, Epoch, Version, WriteId,
     purge::PurgeCounters,
-    register::{find_chosen_entry, find_highest_entry},
+    register::{Release, find_chosen_entry, find_highest_entry},
     row::RowState,
 };
 
 use self::{
+    bases::BaseHistory,
     client::Client,
     history::{Call, INITIAL_VALUE, Response, Value, get_response_mask, is_linearizable},
 };
@@ -30,6 +32,10 @@ pub const KEEPS_FRAGMENTS: &str = "a chosen value keeps its fragments";
 /// The property on which archives and the survivors of a restore rely.
 pub const KEEPS_SETTLED: &str =
     "every synced holder has each chosen version up to the settled counter";
+/// The property that a write takes effect with one version, and never after a false condition.
+pub const KEEPS_ABANDONED: &str = "no write id is chosen after its writer has abandoned it";
+/// The property that a base stays false once its key has had a value since.
+pub const ENDS_BASES: &str = "no base holds after a later value";
 
 const INITIAL_VERSION: Version = Version { counter: 1, write_id: WriteId(INITIAL_VALUE as u64) };
 
@@ -77,12 +83,18 @@ pub struct RegisterModel {
     pub has_initial_value: bool,
     /// The operation of each client, at most 7.
     pub operations: &'static [Operation],
-    /// The prepares of all clients and of maintenance together.
+    /// The first clients start with a proposal whose accept was lost, so their versions share a counter.
+    pub stalled_writer_count: usize,
+    /// The further prepares of all clients and of maintenance together.
     pub max_prepare_count: u8,
     /// The events that end the epochs, in order.
     pub events: &'static [Event],
+    /// The highest counter of a tombstone of the range's other keys. A purge can seal any version up to it.
+    pub other_tombstone_counter: u64,
     /// True to store, release and collect fragments.
     pub tracks_fragments: bool,
+    /// True to check every base that a client could read.
+    pub tracks_bases: bool,
     /// The rule that is left out.
     pub mutation: Option<Mutation>,
 }
@@ -104,6 +116,11 @@ pub struct State {
     holders: Vec<Holder>,
     /// The accepts in flight, each with a bit for every holder that has accepted it.
     proposals: Vec<(Entry, u8)>,
+    /// The releases in flight.
+    releases: Vec<Release>,
+    /// The ids that writers have given up, in ascending order.
+    abandoned_ids: Vec<WriteId>,
+    bases: BaseHistory,
     prepare_count: u8,
     clients: Vec<Client>,
     calls: Vec<Option<Call>>,
@@ -121,6 +138,8 @@ pub enum Action {
     Learn { client: usize },
     /// A client reads the entries of a quorum.
     Inspect { client: usize, mask: u8 },
+    /// A writer's release reaches every synced holder.
+    Release { release: usize },
     /// Anti-entropy and garbage collection reach every holder.
     Spread,
     /// The next event ends the epoch.
@@ -184,6 +203,10 @@ impl RegisterModel {
         }
     }
 
+    fn find_chosen(&self, state: &State) -> Option<Option<Entry>> {
+        find_chosen_entry(state.list_entries(state.get_synced_mask()), self.get_quorum_size())
+    }
+
     /// Returns the steps that may be enabled in `state`.
     pub fn list_actions(&self, state: &State) -> Vec<Action> {
         let mut actions = vec![Action::Spread];
@@ -202,6 +225,7 @@ impl RegisterModel {
             }
         }
         actions.extend(clients.map(|client| Action::Learn { client }));
+        actions.extend((0..state.releases.len()).map(|release| Action::Release { release }));
         for holder in 0..self.holder_count {
             actions.push(Action::EndEpoch { holder });
             if state.holders[holder].is_synced {
@@ -229,10 +253,14 @@ impl RegisterModel {
             }
             Action::Learn { client } => self.learn_proposal(&mut next, client),
             Action::Inspect { client, mask } => self.inspect_entries(&mut next, client, mask),
+            Action::Release { release } => Self::deliver_release(&mut next, release),
             Action::Spread => self.spread_entry(&mut next),
             Action::EndEpoch { holder } => self.end_epoch(&mut next, holder),
             Action::Sync { holder, mask } => self.sync_holder(&mut next, holder, mask),
         }?;
+        if let Some(chosen) = self.find_chosen(&next).filter(|_| self.tracks_bases) {
+            next.bases.record_chosen(chosen, &next.counters);
+        }
         (next != *state).then_some(next)
     }
 }
@@ -243,19 +271,27 @@ impl Model for RegisterModel {
 
     fn create_initial_state(&mut self) -> State {
         let holder = Holder { is_synced: true, promised_round: 0, row: self.create_initial_row() };
-        State {
+        let mut state = State {
             epoch: 1,
             counters: PurgeCounters::default(),
             settled_counter: 0,
             holders: vec![holder; self.holder_count],
             proposals: Vec::new(),
+            releases: Vec::new(),
+            abandoned_ids: Vec::new(),
+            bases: BaseHistory::default(),
             prepare_count: 0,
             clients: (0..)
                 .zip(self.operations)
                 .map(|(id, operation)| Client::new(*operation, WriteId(id)))
                 .collect(),
             calls: vec![None; self.operations.len()],
+        };
+        let mask = state.get_synced_mask();
+        for client in 0..self.stalled_writer_count {
+            self.prepare_ballot(&mut state, Some(client), mask, false).expect("it is a writer");
         }
+        State { proposals: Vec::new(), prepare_count: 0, ..state }
     }
 
     fn list_transitions(&mut self, state: &State) -> Vec<(Action, State)> {
@@ -266,20 +302,33 @@ impl Model for RegisterModel {
     }
 
     fn find_violation(&mut self, state: &State) -> Option<&'static str> {
-        let chosen =
-            find_chosen_entry(state.list_entries(state.get_synced_mask()), self.get_quorum_size());
+        let chosen = self.find_chosen(state);
         let final_read = chosen.map(|entry| Call {
             operation: Operation::Read,
             predecessor_mask: get_response_mask(&state.calls),
+            base_count: 0,
             response: Some(Response::Read(get_value(entry))),
         });
         let calls = [&state.calls[..], &[final_read]].concat();
         if !is_linearizable(&calls, 0, self.has_initial_value.then_some(INITIAL_VALUE), false) {
             return Some(IS_LINEARIZABLE);
         }
+        let accepts_outdated_base = |mask| {
+            let highest = find_highest_entry(state.list_entries(mask));
+            state.bases.accepts_outdated_base(highest, &state.counters)
+        };
+        if self.tracks_bases && state.list_masks(self.get_quorum_size()).any(accepts_outdated_base)
+        {
+            return Some(ENDS_BASES);
+        }
+        // The mutations must violate a property that clients observe.
+        if self.mutation.is_none()
+            && state.abandoned_ids.contains(&chosen.flatten()?.version.write_id)
+        {
+            return Some(KEEPS_ABANDONED);
+        }
         let version = chosen.flatten()?.get_value_version()?;
         let mut entries = state.list_entries(state.get_synced_mask());
-        // The other mutations must violate a property that clients observe.
         if matches!(self.mutation, None | Some(Mutation::SealOnlyTombstones))
             && version.counter <= state.settled_counter
             && entries.any(|entry| entry.is_none_or(|entry| entry.version < version))

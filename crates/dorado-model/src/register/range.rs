@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use dorado_core::{
     Entry, Epoch,
-    register::{Ballot, find_highest_entry, may_accept},
+    register::{Ballot, Release, find_highest_entry, may_accept},
     row::RowState,
 };
 use rustc_hash::FxBuildHasher;
@@ -110,6 +110,20 @@ impl RegisterModel {
         })
     }
 
+    pub(super) fn deliver_release(state: &mut State, release_index: usize) -> Option<()> {
+        let release = state.releases.remove(release_index);
+        for Holder { row, .. } in state.holders.iter_mut().filter(|holder| holder.is_synced) {
+            match release {
+                Release::OlderVersions(entry) => row.release_older_versions(entry),
+                Release::Write(write_id) => {
+                    row.remove_pending_fragments(|id| id == write_id, Epoch::MAX);
+                }
+            }
+            row.revert_preempted_fragments(state.epoch);
+        }
+        Some(())
+    }
+
     pub(super) fn spread_entry(&self, state: &mut State) -> Option<()> {
         let mask = state.list_masks(self.holder_count).next()?;
         let highest = find_highest_entry(state.list_entries(mask));
@@ -132,7 +146,9 @@ impl RegisterModel {
         let event = *self.events.get(state.epoch as usize - 1)?;
         let mask = state.list_masks(self.holder_count).next()?;
         let tombstones = state.list_entries(mask).flatten().filter(|entry| entry.is_tombstone);
-        let tombstone_counter = tombstones.map(|entry| entry.version.counter).max().unwrap_or(0);
+        let tombstone_counter = tombstones
+            .map(|entry| entry.version.counter)
+            .fold(self.other_tombstone_counter, u64::max);
         let holder = &mut state.holders[holder_index];
         holder.is_synced = matches!(event, Event::Split | Event::PurgeStep);
         match event {
@@ -145,6 +161,7 @@ impl RegisterModel {
             }
         }
         state.epoch += 1;
+        state.releases.clear();
         for holder in &mut state.holders {
             holder.promised_round = 0;
             holder.row.purge_tombstone(&state.counters);

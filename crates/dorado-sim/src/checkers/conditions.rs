@@ -12,7 +12,7 @@ use dorado_node::Condition;
 use super::linearizability::{KeyHistory, VersionedWrite, WritesByVersion};
 use crate::{
     Violation, ViolationKind,
-    history::{Rejection, Tick},
+    history::{AbsentBase, Rejection, Tick},
 };
 
 /// An operation that found no value in some state from `floor` to before `ceiling`.
@@ -135,6 +135,30 @@ impl KeyHistory<'_> {
             }
         }
         Ok(constraints)
+    }
+
+    /// Checks that no put lies between the first read of a base without a value and a write with that base.
+    /// `find_ceiling` returns the lowest version of any operation that was invoked after a tick.
+    pub(super) fn check_absent_bases(
+        &self,
+        writes: &WritesByVersion<'_>,
+        find_ceiling: impl Fn(Tick) -> Option<Version>,
+    ) -> Result<(), Violation> {
+        for (&version, VersionedWrite { write, .. }) in
+            writes.iter().filter(|(_, known)| known.is_certain)
+        {
+            let is_base = |read: &&&AbsentBase| write.condition == Condition::HasBase(read.base);
+            let Some(read) = self.absent_bases.iter().find(is_base) else { continue };
+            let Some(ceiling) = find_ceiling(read.returned) else { continue };
+            let mut later_writes = writes.range(ceiling.min(version)..version);
+            if let Some((put, _)) = later_writes.find(|(_, known)| known.write.value.is_some()) {
+                return Err(ViolationKind::WrongCondition.with_detail(format!(
+                    "write #{} has the base {} of read #{}, which version {put} followed",
+                    write.invoked, read.base, read.returned
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Returns true if a put that was invoked before `tick` may have a version that is not in `writes`.

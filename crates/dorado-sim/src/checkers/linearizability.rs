@@ -19,7 +19,7 @@ use dorado_node::Record;
 use super::conditions::{Absence, ConditionConstraints};
 use crate::{
     Violation, ViolationKind,
-    history::{Rejection, Tick, WriteOperation},
+    history::{AbsentBase, Rejection, Tick, WriteOperation},
 };
 
 const REJECTION_NAME: &str = "rejected write";
@@ -39,6 +39,7 @@ pub(super) struct KeyHistory<'a> {
     /// In the order of invocation, without the rejected ones.
     pub(super) writes: Vec<&'a WriteOperation>,
     pub(super) rejections: Vec<&'a Rejection>,
+    pub(super) absent_bases: Vec<&'a AbsentBase>,
     pub(super) reads: Vec<Observation<'a>>,
 }
 
@@ -138,6 +139,7 @@ impl<'a> KeyHistory<'a> {
             };
             return Err(kind.with_detail(format!("{event} began after {floor} had returned")));
         }
+        self.check_absent_bases(&writes, |tick| Some(timeline.find_ceiling(tick)?.version))?;
         self.check_absences(&writes, &timeline, self.check_conditions(&writes)?)
     }
 

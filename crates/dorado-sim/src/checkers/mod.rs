@@ -45,6 +45,9 @@ pub fn check_history(history: &History) -> Result<(), Violation> {
     for rejection in &history.rejections {
         keys.entry(&rejection.key).or_default().rejections.push(rejection);
     }
+    for base in &history.absent_bases {
+        keys.entry(&base.key).or_default().absent_bases.push(base);
+    }
     for get in &history.gets {
         let record = get.record.as_ref();
         if let Some(record) = record.filter(|record| record.key != get.key) {

@@ -8,14 +8,27 @@ use dorado_node::{Condition, Record, RequestError, Write, WriteRequest};
 use futures::future::join_all;
 
 use super::{ClientError, Cluster};
-use crate::history::{GetOperation, Rejection, Tick};
+use crate::history::{AbsentBase, GetOperation, Rejection, Tick};
 
 impl Cluster {
-    /// Reads the base of `key` through `peer`, without recording it.
+    /// Reads the base of `key` through `peer`.
     pub async fn read_base(&self, peer: usize, key: Key) -> Result<Version, ClientError> {
         let timeout = self.0.options.request_timeout;
-        let request = async move |node: dorado_node::Node| node.read_bases(&[key], timeout).await;
-        Ok(self.run_request(peer, "read_bases", request).await?[0].version)
+        let cluster = self.clone();
+        let request = async move |node: dorado_node::Node| {
+            let state = node.read_bases(std::slice::from_ref(&key), timeout).await?[0];
+            let (returned, base) = (cluster.advance_tick(), state.version);
+            tracing::info!("#{returned} base of {key:?} is {base}");
+            if state.entry.is_none_or(|entry| entry.is_tombstone) {
+                cluster.0.state.lock().history.absent_bases.push(AbsentBase {
+                    key,
+                    returned,
+                    base,
+                });
+            }
+            Ok(base)
+        };
+        self.run_request(peer, "read_bases", request).await
     }
 
     /// Sends the put of `value` at `base` once after each of `delays`, through any running peer.

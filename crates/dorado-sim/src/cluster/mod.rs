@@ -6,6 +6,7 @@
 mod backups;
 mod client;
 mod conditional_writes;
+mod counter_race;
 mod lifecycle;
 mod operator;
 mod retention;
@@ -18,6 +19,7 @@ use std::{
 };
 
 pub use client::ClientError;
+pub use counter_race::{CounterRace, PurgeStep};
 use dorado_core::{
     Contact, Descriptor, Direction, Key, PeerId, Rectangle, range_map::RangeMap, rectangle::Corner,
 };

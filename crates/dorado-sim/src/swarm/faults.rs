@@ -64,6 +64,7 @@ define_faults! {
     SlowWriter => "slow_writer",
     OldDiskAfterPurge => "old_disk_after_purge",
     StaleSpare => "stale_spare",
+    CounterRace => "counter_race",
 }
 
 /// One injection of a fault.
@@ -283,6 +284,7 @@ impl Injection {
             MinimalOverlap => self.minimize_quorum_overlap().await,
             InterruptedDecision => self.interrupt_decision().await,
             SlowWriter => self.delay_commit_past_purge(peer).await,
+            CounterRace => self.race_at_one_counter(peer).await,
             StaleSpare => self.promote_stale_spare(peer).await,
             OldDiskAfterPurge => self.roll_back_disk_after_purge(peer).await,
         }

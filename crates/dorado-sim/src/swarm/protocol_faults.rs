@@ -6,14 +6,14 @@
 use std::time::Duration;
 
 use dorado_core::{
-    KeyInterval,
+    Key, KeyInterval,
     quorum::{COMMIT_QUORUM, MAX_JOINING_SLOTS, SLOT_COUNT},
 };
 use dorado_node::Write;
 use futures::future::join;
 
 use super::faults::Injection;
-use crate::{Verdict, messages::RangeRequest};
+use crate::{CounterRace, PurgeStep, Verdict, messages::RangeRequest};
 
 /// Failure timeouts for which a fault waits for a purge or a replacement.
 const STEP_TIMEOUT_COUNT: u32 = 20;
@@ -80,6 +80,22 @@ impl Injection {
         };
         drop(join(slow_write, purge).await);
         self.read_key_repeatedly(cluster.choose_running_peer()).await;
+    }
+
+    /// Lets three writes that share a counter take effect in turn, perhaps during a purge.
+    pub(super) async fn race_at_one_counter(&mut self, reader: usize) {
+        let key: Key = format!("{}/race{}", self.key, self.random.generate_below(1000)).into();
+        let (round, cluster) = (&self.round, &self.round.cluster);
+        let peers = self.random.sample_items(cluster.list_running_peers(), 3);
+        let writers =
+            Vec::from_iter(peers.into_iter().map(|peer| (peer, self.random.generate_bool(0.5))));
+        let purge_step =
+            self.random.choose_item(&[None, Some(PurgeStep::Floor), Some(PurgeStep::Seal)]);
+        let Some(range) = cluster.find_descriptor(&key) else { return };
+        let race = CounterRace { key, writers, reader, purge_step };
+        let is_ordered =
+            cluster.run_counter_race(&race, round.delete_interval(&range.interval)).await;
+        cluster.add_to_counter("faults.ordered_counter_races", u64::from(is_ordered));
     }
 
     /// Restores a disk that has a value, after the tombstone of that value has been purged.

@@ -13,6 +13,7 @@ mod census;
 mod checks;
 mod clearing;
 mod closed_losses;
+mod counter_races;
 mod damage;
 mod damage_reports;
 mod degraded_scans;

@@ -15,7 +15,7 @@ use dorado_core::{
     Entry, Key, WriteId,
     packing::Rows,
     quorum::{COMMIT_QUORUM, SLOT_COUNT, STORE_QUORUM},
-    register::{Decision, find_chosen_entry, find_highest_entry, find_promised_ballot},
+    register::{Decision, Release, find_chosen_entry, find_highest_entry, find_promised_ballot},
 };
 
 use super::{
@@ -186,13 +186,11 @@ impl Coordinator {
                 true => Some(Decision::Failed(None)),
                 false => write.proposer.handle_chosen(chosen, counters, generate_id),
             };
-            let is_abandoned = match write.decision {
-                Some(decision) => decision != Decision::Unknown,
-                None => write.proposer.get_write_id() != write_id,
-            };
-            match chosen.filter(|entry| entry.version.write_id == write_id) {
-                Some(entry) if is_overwrite => overwrites.push((write.key.clone(), entry)),
-                None if write.value.is_some() && is_abandoned => {
+            match write.proposer.find_release(write_id, chosen, write.decision) {
+                Some(Release::OlderVersions(entry)) if is_overwrite => {
+                    overwrites.push((write.key.clone(), entry));
+                }
+                Some(Release::Write(write_id)) if write.value.is_some() => {
                     abandoned_writes.push((write.key.clone(), write_id));
                 }
                 _ => {}

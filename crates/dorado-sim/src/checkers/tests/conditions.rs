@@ -3,7 +3,7 @@
 use dorado_node::Condition::{self, *};
 
 use super::*;
-use crate::history::Rejection;
+use crate::history::{AbsentBase, Rejection};
 
 impl History {
     /// Gives `condition` to the last write.
@@ -76,6 +76,20 @@ fn base_of_a_key_without_a_value_ends_with_its_next_value() {
     assert_eq!(put_at_base(build_first_put()), Some(WrongCondition));
     let deleted = build_first_put().add_delete(2, 5, Some(6));
     assert_eq!(put_at_base(deleted), Some(WrongCondition));
+}
+
+#[test]
+fn base_ends_with_a_value_of_a_lower_counter_that_is_read_later() {
+    let base = Version { counter: 5, write_id: WriteId(u64::MAX) };
+    let put_at_base = |base_tick| {
+        let history = History::default().add_put(1, 1, Some(8)).add_delete(2, 2, Some(9));
+        let mut history =
+            history.add_get(Some(1), 5, 6).add_put(9, 10, Some(11)).with_condition(HasBase(base));
+        history.absent_bases.push(AbsentBase { key: "k".into(), returned: base_tick, base });
+        history.find_violation()
+    };
+    assert_eq!(put_at_base(7), None);
+    assert_eq!(put_at_base(4), Some(WrongCondition));
 }
 
 #[test]
