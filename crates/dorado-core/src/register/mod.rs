@@ -13,6 +13,7 @@ mod condition;
 mod proposer;
 mod reader_rounds;
 mod tally;
+mod writer_rounds;
 
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,7 @@ pub use self::{
     tally::{
         confirms_read, find_chosen_entry, find_highest_entry, find_promised_ballot, is_never_chosen,
     },
+    writer_rounds::{WriterRound, WriterStep, find_open_block},
 };
 use crate::Epoch;
 

@@ -84,14 +84,18 @@ impl Proposer {
     /// Handles the answers to a prepare, which have `highest` and may agree on a `ballot`. Returns the entry
     /// to accept: that of the write, or else `highest` again.
     ///
-    /// The write takes a version even without a ballot, so that a competing write can supersede it.
+    /// The write takes a version even without a ballot, so that a competing write can supersede it. It keeps
+    /// that version until it has a ballot, or else a high write id would stay above every competitor's.
     pub fn propose_entry(
         &mut self,
         ballot: Option<Ballot>,
         highest: Option<Entry>,
         counters: &PurgeCounters,
     ) -> Option<Entry> {
-        if !self.has_proposal() && !self.has_fixed_version() {
+        let counter = self.entry.version.counter;
+        let may_be_superseded = counter > counters.floor
+            && highest.is_none_or(|entry| entry.conditional_counter < counter);
+        if self.owns_fragments() && (ballot.is_some() || !may_be_superseded) {
             let highest_counter = highest.map_or(0, |entry| entry.version.counter);
             self.entry.version.counter = counters.choose_counter(highest_counter);
         }
@@ -198,7 +202,8 @@ impl Proposer {
         matches!(self.condition, Condition::IsBelow(_))
     }
 
-    fn is_conditional(&self) -> bool {
+    /// Returns true if the write depends on the state of its key.
+    pub fn is_conditional(&self) -> bool {
         self.condition != Condition::Always && !self.has_fixed_version()
     }
 

@@ -8,9 +8,9 @@
 use std::time::Duration;
 
 /// The last round of a block has these bits.
-const BLOCK_MASK: u32 = 255;
-/// The round trips for which a reader stays in its first block.
-const BLOCK_ROUND_TRIP_COUNT: u32 = 4;
+pub(super) const BLOCK_MASK: u32 = 255;
+/// The round trips for which a proposer stays in its first block.
+pub(super) const BLOCK_ROUND_TRIP_COUNT: u32 = 4;
 /// The blocks after which that time stops doubling.
 const MAX_DOUBLING_COUNT: u32 = 3;
 

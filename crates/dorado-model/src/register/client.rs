@@ -130,7 +130,11 @@ impl RegisterModel {
                 Some(highest.with_ballot(ballot.filter(|ballot| *ballot > highest.ballot)?))
             }
             Some(Client::Writer(proposer, awaited_ballot)) => {
-                let is_stored = proposer.has_proposal() && self.has_mutation(Mutation::StoreOnce);
+                // A writer that has lost its first prepare draws rounds without storing again.
+                let is_first_prepare = self.tracks_fragments
+                    && state.stored_ids.insert((client?, proposer.get_write_id()));
+                let is_stored = is_retry && !is_first_prepare
+                    || proposer.has_proposal() && self.has_mutation(Mutation::StoreOnce);
                 for (index, holder) in state.holders.iter_mut().enumerate() {
                     if self.tracks_fragments && !is_stored && mask >> index & 1 == 1 {
                         holder.row.add_fragment(proposer.get_write_id(), 0, 1, epoch);

@@ -116,6 +116,8 @@ pub struct State {
     holders: Vec<Holder>,
     /// The accepts in flight, each with a bit for every holder that has accepted it.
     proposals: Vec<(Entry, u8)>,
+    /// The ids that writers have stored at this epoch, with the index of each writer.
+    stored_ids: BTreeSet<(usize, WriteId)>,
     /// The releases in flight.
     releases: Vec<Release>,
     /// The ids that writers have given up, in ascending order.
@@ -277,6 +279,7 @@ impl Model for RegisterModel {
             settled_counter: 0,
             holders: vec![holder; self.holder_count],
             proposals: Vec::new(),
+            stored_ids: BTreeSet::new(),
             releases: Vec::new(),
             abandoned_ids: Vec::new(),
             bases: BaseHistory::default(),

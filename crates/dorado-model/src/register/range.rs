@@ -162,6 +162,7 @@ impl RegisterModel {
         }
         state.epoch += 1;
         state.releases.clear();
+        state.stored_ids.clear();
         for holder in &mut state.holders {
             holder.promised_round = 0;
             holder.row.purge_tombstone(&state.counters);

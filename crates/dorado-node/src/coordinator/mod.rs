@@ -28,7 +28,7 @@ use parking_lot::Mutex;
 use self::{
     admission::AdmissionGate,
     read::{ForwardingCalls, ReadCache, ReadStatistics, UnmeasuredPages},
-    write::{FirstRounds, QuotaLeases, WriteQueue},
+    write::{ConflictCounts, FirstRounds, QuotaLeases, WriteQueue},
 };
 use crate::{
     Location, NodeConfig, RequestError,
@@ -61,6 +61,7 @@ pub struct Coordinator {
     pub work_queues: Arc<WorkQueues>,
     write_refusals: Mutex<RefusalHistory>,
     first_rounds: FirstRounds,
+    conflict_counts: ConflictCounts,
     quota_leases: QuotaLeases,
     read_statistics: ReadStatistics,
     unmeasured_pages: UnmeasuredPages,
@@ -86,6 +87,7 @@ impl Coordinator {
             write_queue: Mutex::default(),
             write_refusals: Mutex::default(),
             first_rounds: FirstRounds::default(),
+            conflict_counts: ConflictCounts::default(),
             quota_leases: QuotaLeases::default(),
             read_statistics: ReadStatistics::default(),
             unmeasured_pages: UnmeasuredPages::default(),

@@ -69,6 +69,7 @@ impl Holder {
             ));
         }
         let minimum = Ballot { epoch: range.epoch, round: request.minimum_round };
+        let (may_decline, now) = (request.may_be_declined.0 == Some(true), self.runtime.now());
         let outcome = self.regions.edit_region(range, Role::Synced, |transaction| {
             if !store_rows(transaction, rows)? {
                 return Ok(None);
@@ -84,7 +85,7 @@ impl Holder {
                     if entry.version.write_id == *write_id && entry.ballot >= minimum);
                 Ok(match is_late {
                     true => KeyPromise { round: 0, entry },
-                    false => promises.handle_prepare(key, entry, minimum),
+                    false => promises.handle_prepare(key, entry, minimum, may_decline, now),
                 })
             };
             rows.iter().map(prepare_row).collect::<Result<_, _>>().map(Some)
@@ -136,11 +137,12 @@ impl Holder {
         request: PrepareKeys,
     ) -> Outcome<Vec<KeyPromise>> {
         let ballot = Ballot { epoch: range.epoch, round: request.minimum_round };
+        let now = self.runtime.now();
         self.regions.edit_region(range, Role::Synced, |transaction| {
             transaction.load_rows(&request.keys.0)?;
             let mut promises = self.promises.lock();
             let prepare_row = |(key, ()): &(Key, ())| {
-                Ok(promises.handle_exact_prepare(key, transaction.read_entry(key)?, ballot))
+                Ok(promises.handle_exact_prepare(key, transaction.read_entry(key)?, ballot, now))
             };
             request.keys.0.iter().map(prepare_row).collect()
         })
@@ -193,6 +195,7 @@ impl Holder {
 
     pub fn handle_release_writes(&self, range: &RangeId, request: ReleaseWrites) -> Outcome<()> {
         self.regions.edit_rows(range, Role::Synced, &request.0.0, &|transaction, key, write_id| {
+            self.promises.lock().end_reservation(&key);
             transaction.edit_row(key)?.remove_pending_fragments(|id| id == *write_id, Epoch::MAX);
             Ok(())
         })

@@ -23,7 +23,7 @@ pub use pages::{CachedContent, PageOptions, PartialAnswers, QuorumAnswers, colle
 pub use poll::{collect_reports, poll_holders, send_check_request};
 pub use predecessors::encode_predecessor_read;
 pub use prefetch::Prefetch;
-pub use registers::{AcceptOutcome, Registers};
-pub use round::{AnswerTimes, Round, RoundEvent, Superseded};
+pub use registers::Registers;
+pub use round::{Responders, Round, RoundEvent, Superseded};
 pub use source_speeds::{HolderReports, SourceSpeeds};
 pub use sources::{Source, is_urgent, list_sources, rank_slots};

@@ -6,10 +6,12 @@ use dorado_core::{
     Entry, Key, SlotSet,
     packing::{MAX_ROW_COUNT, Rows},
     quorum::{COMMIT_QUORUM, READ_QUORUM, SLOT_COUNT, STORE_QUORUM},
-    register::{ReaderRound, find_chosen_entry, find_highest_entry, find_promised_ballot},
+    register::{
+        KeyPromise, ReaderRound, find_chosen_entry, find_highest_entry, find_promised_ballot,
+    },
 };
 
-use super::{AnswerTimes, Round, RoundEvent, Superseded};
+use super::{Responders, Round, RoundEvent, Superseded};
 use crate::{
     ring::{Ring, Route},
     rpc::{
@@ -20,11 +22,8 @@ use crate::{
 
 /// Entries in one message of a write-back.
 const MAX_COMMIT_ENTRIES: usize = MAX_ROW_COUNT / 4;
-/// The rounds among which a preempted proposer draws its next one, so that competing ones differ.
-const ROUND_CHOICE_COUNT: usize = 16;
-const MIN_BACKOFF: Duration = Duration::from_millis(1);
-/// The attempts after which the mean backoff stops doubling.
-const MAX_BACKOFF_DOUBLINGS: u32 = 3;
+/// The lowest round trip from which a proposer derives its delays.
+const MIN_ROUND_TRIP: Duration = Duration::from_millis(1);
 
 /// The registers of the keys of `route`, at its epoch. Each method takes its keys in ascending order.
 #[derive(Clone, Copy)]
@@ -38,8 +37,15 @@ pub struct Registers<'a> {
 pub struct AcceptOutcome {
     /// For each entry, whether the required holders have accepted it.
     pub is_chosen: Vec<bool>,
-    pub answer_times: AnswerTimes,
-    pub failed_slots: SlotSet,
+    pub responders: Responders,
+}
+
+/// The result of a prepare round.
+pub struct PrepareOutcome {
+    /// For each key, the answers of the holders.
+    pub promises: Vec<Vec<KeyPromise>>,
+    pub round_trip: Duration,
+    pub responders: Responders,
 }
 
 impl Registers<'_> {
@@ -85,11 +91,7 @@ impl Registers<'_> {
         if quorum_size == STORE_QUORUM {
             round.await_recent_quorum(|| create_request(&[])).await?;
         }
-        Ok(AcceptOutcome {
-            is_chosen,
-            answer_times: round.get_answer_times(),
-            failed_slots: round.get_failed_slots(),
-        })
+        Ok(AcceptOutcome { is_chosen, responders: round.get_responders() })
     }
 
     /// Returns, for each of `keys`, the entries of `answer_count` synced holders.
@@ -173,17 +175,13 @@ impl Registers<'_> {
         let mut own_round =
             ReaderRound::new(accepted_round, ring.runtime.now(), ring.runtime.generate_u64());
         while !rows.is_empty() {
-            let start_time = ring.runtime.now();
-            let mut round = Round::new(ring, operation, route, "promised a ballot", COMMIT_QUORUM);
-            let keys = rows.iter().map(|(key, _)| (key.clone(), ())).collect();
-            round.broadcast(PrepareKeys { minimum_round: own_round.get_round(), keys });
-            let answers = round.collect_quorum().await?;
-            let round_time = (ring.runtime.now() - start_time).max(MIN_BACKOFF);
+            let keys = Vec::from_iter(rows.iter().map(|(key, _)| key.clone()));
+            let PrepareOutcome { promises, round_trip: round_time, .. } =
+                self.prepare_keys(keys, own_round.get_round(), COMMIT_QUORUM).await?;
 
             let mut highest_round = 0;
             let (mut proposals, mut proposed_rows) = (Vec::new(), Vec::new());
-            for (index, row) in std::mem::take(&mut rows).into_iter().enumerate() {
-                let promises = select_column(&answers, index);
+            for (row, promises) in std::mem::take(&mut rows).into_iter().zip(promises) {
                 let entries = promises.iter().map(|promise| promise.entry);
                 row.1 = find_highest_entry(entries.clone().chain([row.1]));
                 let is_chosen =
@@ -222,22 +220,28 @@ impl Registers<'_> {
         Ok(())
     }
 
-    /// Returns the round for which to ask after a holder has promised `highest_round`.
-    pub fn choose_minimum_round(self, highest_round: u32) -> u32 {
-        let margin = ROUND_CHOICE_COUNT + self.ring.runtime.generate_below(ROUND_CHOICE_COUNT);
-        highest_round.saturating_add(margin as u32)
-    }
-
-    /// Returns how long a proposer waits that was preempted `retry_count` times before, and whose last
-    /// prepare took `round_time`. Its competitor may need the same `accept_time` as its own refused accept.
-    pub fn choose_backoff(
+    /// Asks for promises of exactly `round`, or with 0 for none. Returns the answers of `answer_count` holders
+    /// for each of `keys`.
+    pub async fn prepare_keys(
         self,
-        round_time: Duration,
-        accept_time: Duration,
-        retry_count: u32,
-    ) -> Duration {
-        let mean = round_time.max(MIN_BACKOFF) * (2 << retry_count.min(MAX_BACKOFF_DOUBLINGS));
-        accept_time + self.ring.runtime.add_jitter(mean.min(self.ring.timing.ballot_retry_delay))
+        keys: Vec<Key>,
+        round: u32,
+        answer_count: usize,
+    ) -> Result<PrepareOutcome, Superseded> {
+        let request = PrepareKeys {
+            minimum_round: round,
+            keys: keys.into_iter().map(|key| (key, ())).collect(),
+        };
+        let (key_count, start_time) = (request.keys.0.len(), self.ring.runtime.now());
+        let mut round =
+            Round::new(self.ring, self.operation, self.route, "promised a ballot", answer_count);
+        round.broadcast(request);
+        let answers = round.collect_quorum().await?;
+        Ok(PrepareOutcome {
+            promises: (0..key_count).map(|index| select_column(&answers, index)).collect(),
+            round_trip: (self.ring.runtime.now() - start_time).max(MIN_ROUND_TRIP),
+            responders: round.get_responders(),
+        })
     }
 }
 

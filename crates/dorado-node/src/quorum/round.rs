@@ -34,6 +34,12 @@ const MAX_PROGRESS_RESENDS: u32 = 3;
 /// When each slot answered a round.
 pub type AnswerTimes = [Option<Instant>; SLOT_COUNT];
 
+/// The holders that have answered a round, and those that have failed to.
+pub struct Responders {
+    answer_times: AnswerTimes,
+    failed_slots: SlotSet,
+}
+
 /// A newer descriptor is known for some key of the route.
 #[derive(Clone, Copy, Debug)]
 pub struct Superseded;
@@ -81,6 +87,8 @@ pub struct Round<'a, M: Message> {
     answer_times: AnswerTimes,
     /// When the stall timer is due.
     stall_time: Instant,
+    /// True once that timer has been due.
+    has_stalled: bool,
     /// The start of a pause of this process, for each slot whose answer may have arrived during it.
     pause_times: AnswerTimes,
     /// The age up to which an answer counts as recent.
@@ -128,6 +136,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             answered: SlotSet::EMPTY,
             answer_times: [None; SLOT_COUNT],
             stall_time: ring.runtime.now(),
+            has_stalled: false,
             pause_times: [None; SLOT_COUNT],
             max_answer_age: ring.timing.max_answer_age,
             failed: SlotSet::EMPTY,
@@ -211,9 +220,14 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         self.answer_times
     }
 
+    pub fn get_responders(&self) -> Responders {
+        Responders { answer_times: self.answer_times, failed_slots: self.failed }
+    }
+
     /// Applies the outcome of a later round at this epoch. A holder that has answered it still has
     /// its disk, because a restarted holder is not synced until a later epoch.
-    pub fn update_answer_times(&mut self, later_times: AnswerTimes, failed_slots: SlotSet) {
+    pub fn update_answer_times(&mut self, later: Responders) {
+        let Responders { answer_times: later_times, failed_slots } = later;
         for index in self.answered {
             let time = self.answer_times[index].max(later_times[index]);
             self.answer_times[index] = time.filter(|_| !failed_slots.contains(index));
@@ -319,6 +333,10 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
                 Wakeup::Redirect => self.check_route()?,
                 Wakeup::Stall => {
                     self.start_stall_timer();
+                    self.has_stalled = true;
+                    if self.operation.has_competing_write() {
+                        self.report_blocking_reason();
+                    }
                     self.update_transfer_ticks();
                     self.check_route()?;
                     // Holders that answer would name a successor, unless they are a cut-off minority.
@@ -511,6 +529,12 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
 
     fn report_blocking_reason(&self) {
         if !self.is_blocking {
+            return;
+        }
+        // A proposer that other writers delay is nearly always within a round, whose holders are not the cause.
+        let refusal_count = (self.failed | (self.overloaded - self.answered)).len();
+        let is_blocked = self.has_stalled || SLOT_COUNT - refusal_count < self.required_count;
+        if (self.has_quorum() || !is_blocked) && self.operation.has_competing_write() {
             return;
         }
         // A round that starts just before the timeout would call the holders unreachable whose answers

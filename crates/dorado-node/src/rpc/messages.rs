@@ -608,6 +608,8 @@ pub struct StoreFragments {
     pub rows: Rows<StoredFragment>,
     /// True for the merge of an archive, which may use the space for repair.
     pub is_merge: bool,
+    /// True if the writer continues with [`PrepareKeys`] where another writer has reserved a key.
+    pub may_be_declined: dorado_core::wire::Added<10, bool>,
 }
 
 /// The credential with which a coordinator writes.
@@ -628,8 +630,8 @@ pub enum StoredFragment {
     SentEarlier(WriteId),
 }
 
-/// Asks for a promise for each key, in order to accept its entry again. Unlike [`StoreFragments`], it gets
-/// `minimum_round` or none: an answer with another round is no promise to the sender.
+/// Asks for a promise for each key. Unlike [`StoreFragments`], it gets `minimum_round` or none: an answer
+/// with another round is no promise to the sender. So round 0 only reads the entries and the promises.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PrepareKeys {
     pub minimum_round: u32,

@@ -192,6 +192,11 @@ impl Operation {
         *self.blocking_reason.lock() = blocking_reason;
     }
 
+    /// Returns true if other writes of its key are what the operation last waited for.
+    pub fn has_competing_write(&self) -> bool {
+        matches!(*self.blocking_reason.lock(), BlockingReason::CompetingWrite)
+    }
+
     /// Returns the answers of the last round, if it asked for `action` and had too few, or else 0.
     pub fn count_insufficient_answers(&self, action: &str) -> usize {
         match *self.blocking_reason.lock() {

@@ -26,6 +26,7 @@ mod fixture;
 mod full_holders;
 mod generation_offers;
 mod holder_search;
+mod hot_key;
 mod hotspots;
 mod interrupted_sync;
 mod listing;

@@ -143,7 +143,7 @@ fn insert_without_an_approval_leaves_no_entry_and_no_fragment() {
 }
 
 #[test]
-fn put_takes_one_store_round_after_holders_have_evicted_unequal_promises() {
+fn put_takes_one_prepare_after_holders_have_evicted_unequal_promises() {
     run_on_range(15, async |cluster, holders, outsiders| {
         let (writer, holder, unreached) = (outsiders[0], holders[0], holders[7..].to_vec());
         block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
@@ -169,6 +169,7 @@ fn put_takes_one_store_round_after_holders_have_evicted_unequal_promises() {
             Request::Range(_, RangeRequest::StoreFragments(store)) if message.target == holder => {
                 store.rows.0.first().map(|_| ())
             }
+            Request::Range(_, RangeRequest::PrepareKeys(_)) if message.target == holder => Some(()),
             _ => None,
         });
         for (key, expected_count) in [("first", 2), ("second", 1), ("third", 1)] {

@@ -1,7 +1,7 @@
-//! The rounds for which writes ask in their first attempt.
+//! The rounds for which writes ask in their store rounds.
 //!
 //! Holders that have evicted their promises start an epoch's unwritten keys at different rounds, so none
-//! would have a quorum. Only the number of attempts depends on what a coordinator remembers of that.
+//! would have a quorum. Only the number of prepares depends on what a coordinator remembers of that.
 
 use dorado_core::{Epoch, register::KeyPromise};
 use parking_lot::Mutex;
@@ -17,10 +17,13 @@ impl FirstRounds {
         self.0.lock().get(&epoch).copied().unwrap_or(0)
     }
 
-    /// Records the `promises` of a first attempt that has no ballot, unless the key's entry explains them.
+    /// Records the `promises` of a store round that has no ballot, unless the key's entry or a
+    /// competing write explains them.
     pub(super) fn record_unequal_promises(&self, epoch: Epoch, promises: &[KeyPromise]) {
         let mut entries = promises.iter().flat_map(|promise| promise.entry);
-        if entries.any(|entry| entry.ballot.epoch == epoch) {
+        if entries.any(|entry| entry.ballot.epoch == epoch)
+            || promises.iter().any(|promise| promise.round == 0)
+        {
             return;
         }
         let mut rounds = self.0.lock();

@@ -5,6 +5,7 @@
 mod attempt;
 mod bases;
 mod batch;
+mod conflict_counts;
 mod first_rounds;
 mod hot_route;
 mod insert;
@@ -13,6 +14,7 @@ mod queue;
 mod quota;
 mod store_round;
 
+pub use conflict_counts::ConflictCounts;
 pub use first_rounds::FirstRounds;
 pub use queue::WriteQueue;
 pub use quota::QuotaLeases;
@@ -47,11 +49,13 @@ pub(super) struct PendingWrite {
     proposer: Proposer,
     /// The outcome of the last attempt, if it has decided the write.
     decision: Option<Decision>,
-    /// Exceeds every round that a holder has promised to this write at the epoch of its last attempt.
+    /// The [first round](FirstRounds) of the epoch of its attempt, if it is the first write of its group.
     minimum_round: u32,
     /// The attempts so far, and the descriptor of the last.
     pub retry_count: u32,
     pub last_descriptor: Option<Arc<Descriptor>>,
+    /// The accepts that a competitor has preempted, if it is the first write of its group.
+    refused_accept_count: u32,
     /// True if the write id has changed since the fragments were sent.
     has_new_id: bool,
     /// After its first store round, a write that is alone in its batch sends the lowest counter that it can
@@ -75,6 +79,7 @@ impl PendingWrite {
             minimum_round: 0,
             retry_count: 0,
             last_descriptor: None,
+            refused_accept_count: 0,
             has_new_id: false,
             approval: None,
             is_key_lost: false,

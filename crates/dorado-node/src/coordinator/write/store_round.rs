@@ -14,6 +14,7 @@ use dorado_core::{
     packing::Rows,
     quorum::{SLOT_COUNT, STORE_QUORUM},
     register::KeyPromise,
+    wire::Added,
 };
 use dorado_net::TrafficClass;
 use dorado_runtime::Instant;
@@ -22,7 +23,7 @@ use futures::future::{Either, select};
 use super::PendingWrite;
 use crate::{
     coordinator::{Coordinator, credentials::Authority},
-    quorum::{AcceptOutcome, Round, RoundEvent, Superseded},
+    quorum::{Responders, Round, RoundEvent, Superseded},
     ring::Route,
     rpc::{
         BlockingReason, Encoded, Operation,
@@ -94,7 +95,7 @@ fn create_request(
         };
         (write.key.clone(), fragment)
     });
-    let minimum_round = group.iter().map(|write| write.minimum_round).max().unwrap_or(0);
+    let minimum_round = group.first().map_or(0, |write| write.minimum_round);
     let is_merge =
         group.iter().any(|write| write.value.is_some() && write.proposer.has_fixed_version());
     StoreFragments {
@@ -104,6 +105,7 @@ fn create_request(
         priority: Priority::HIGHEST,
         rows: rows.collect(),
         is_merge,
+        may_be_declined: Added(Some(true)),
     }
 }
 
@@ -242,9 +244,9 @@ impl<'a> StoreRound<'a> {
         output
     }
 
-    /// Records which holders have answered the commit, and which have failed to.
-    pub fn record_commit(&mut self, outcome: &AcceptOutcome) {
-        self.round.update_answer_times(outcome.answer_times, outcome.failed_slots);
+    /// Records which holders have answered a later round, and which have failed to.
+    pub fn record_responders(&mut self, responders: Responders) {
+        self.round.update_answer_times(responders);
     }
 
     /// Sends the fragments and the proof to a holder that lacks either.

@@ -54,6 +54,7 @@ impl UncheckedCoordinator {
             };
             let (claim, rows) = (create_claim(), [(key.into(), fragment)].into_iter().collect());
             let store = StoreFragments {
+                may_be_declined: Default::default(),
                 claim,
                 fragment_index: slot_index as u8,
                 minimum_round: 0,
