@@ -210,6 +210,30 @@ fn base_ends_with_a_read_of_an_overwritten_put() {
 }
 
 #[test]
+fn sealed_put_starts_again_only_if_no_holder_has_it() {
+    let model = RegisterModel {
+        operations: &[Put, DeleteIfPresent],
+        events: &[PurgeStep; 2],
+        max_prepare_count: 4,
+        other_tombstone_counter: 1,
+        ..ABSENT_KEY
+    };
+    check_variants(model, &[QuorumIsUnanimous]);
+}
+
+#[test]
+fn insert_with_a_base_outlasts_the_purge_of_other_keys() {
+    let model = RegisterModel {
+        operations: &[Put, InsertWithBase, DeleteIfPresent],
+        stalled_writer_count: 1,
+        other_tombstone_counter: 2,
+        events: &[PurgeStep; 3],
+        ..ABSENT_KEY
+    };
+    check_variants(model, &[]);
+}
+
+#[test]
 fn insert_and_its_delete_during_a_purge() {
     let model = RegisterModel {
         operations: &[Insert, DeleteIfPresent],

@@ -43,6 +43,23 @@ impl Condition {
         }
     }
 
+    /// Returns the condition of a write for which every holder has had `current`. No earlier write up to
+    /// `sealed` can then still be chosen, so the end of that purge hides no value.
+    pub(super) fn advance_base(
+        self,
+        current: Option<&Entry>,
+        counters: &PurgeCounters,
+    ) -> Condition {
+        match self {
+            Condition::HasBase(base)
+                if base.write_id == ABSENT_WRITE_ID && self.is_met(current, counters) =>
+            {
+                Condition::HasBase(Version { counter: base.counter.max(counters.sealed), ..base })
+            }
+            _ => self,
+        }
+    }
+
     /// Returns true if a put that finds its value at the key is acknowledged with that version.
     pub(super) fn allows_equal_value(self) -> bool {
         matches!(self, Condition::HasBase(_) | Condition::IsAbsentOrEqual)

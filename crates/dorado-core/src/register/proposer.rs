@@ -4,7 +4,7 @@
 //! once a chosen entry shows that the first never will be. So no write takes effect twice.
 
 use super::{Ballot, Condition};
-use crate::{Entry, Version, WriteId, purge::PurgeCounters};
+use crate::{Entry, Epoch, Version, WriteId, purge::PurgeCounters};
 
 /// What a chosen entry means for a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -34,6 +34,8 @@ pub struct Proposer {
     entry: Entry,
     /// The last ballot at which a holder may have been asked to accept that version.
     last_ballot: Option<Ballot>,
+    /// True if that version has never taken effect, and no holder has it.
+    is_proposal_lost: bool,
     /// The version of a merged value that a later archive may still retract.
     provisional_version: Option<Version>,
 }
@@ -49,6 +51,7 @@ impl Proposer {
             condition,
             entry: Entry::new(version, value),
             last_ballot: None,
+            is_proposal_lost: false,
             provisional_version: None,
         }
     }
@@ -103,7 +106,7 @@ impl Proposer {
         if !self.may_replace(highest, counters) {
             return highest.map(|entry| entry.with_ballot(ballot));
         }
-        self.last_ballot = Some(ballot);
+        (self.last_ballot, self.is_proposal_lost) = (Some(ballot), false);
         let counter = self.entry.version.counter;
         let conditional_counter = match self.is_conditional() {
             true => counter,
@@ -112,6 +115,27 @@ impl Proposer {
                 .min(counter.saturating_sub(1)),
         };
         Some(Entry { conditional_counter, ..self.entry.with_ballot(ballot) })
+    }
+
+    /// Returns true if the outcome for a key without an entry is known only once every holder has answered.
+    pub fn needs_all_holders(&self, counters: &PurgeCounters) -> bool {
+        let mut next = *self;
+        self.entry.version.counter > counters.purged
+            && next.handle_chosen(None, counters, WriteId::default) == Some(Decision::Unknown)
+    }
+
+    /// Handles answers at `epoch` in which every holder has `entry`. Each must be recorded as synced.
+    pub fn handle_unanimous_entry(
+        &mut self,
+        entry: Option<Entry>,
+        epoch: Epoch,
+        counters: &PurgeCounters,
+    ) {
+        self.condition = self.condition.advance_base(entry.as_ref(), counters);
+        // The accepts are fenced, and a chosen one would have left an entry that is not yet purged.
+        self.is_proposal_lost |= entry.is_none()
+            && self.last_ballot.is_some_and(|ballot| ballot.epoch < epoch)
+            && self.entry.version.counter > counters.purged;
     }
 
     /// Returns true if [`Proposer::handle_chosen`] would decide the write or change its id.
@@ -150,6 +174,7 @@ impl Proposer {
                 None if is_unconditional && self.entry.is_tombstone => {
                     return Some(Decision::Succeeded(version));
                 }
+                _ if self.is_proposal_lost => self.restart_write(generate_id()),
                 None => return Some(Decision::Unknown),
                 Some(entry)
                     if entry.version.counter > version.counter
@@ -160,11 +185,7 @@ impl Proposer {
                 // The proposal is derived from `chosen`, and a holder may have it.
                 Some(entry) if entry.ballot < last_ballot => return None,
                 // The proposal is no ancestor of `chosen`, and cannot be derived from it.
-                Some(_) => {
-                    let write_id = generate_id().with_delete_mark(self.entry.is_tombstone);
-                    self.entry.version = Version { counter: 0, write_id };
-                    self.last_ballot = None;
-                }
+                Some(_) => self.restart_write(generate_id()),
             }
         }
         if self.is_condition_met(chosen, counters) {
@@ -195,6 +216,12 @@ impl Proposer {
             Some(entry) => Some(Release::OlderVersions(entry)),
             None => is_abandoned.then_some(Release::Write(previous_id)),
         }
+    }
+
+    fn restart_write(&mut self, write_id: WriteId) {
+        self.entry.version =
+            Version { counter: 0, write_id: write_id.with_delete_mark(self.entry.is_tombstone) };
+        (self.last_ballot, self.is_proposal_lost) = (None, false);
     }
 
     /// Returns true if the caller has chosen the write's version.

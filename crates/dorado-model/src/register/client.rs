@@ -5,7 +5,7 @@ use dorado_core::{
     purge::PurgeCounters,
     register::{
         Ballot, Condition, Decision, KeyPromise, Proposer, Release, choose_round, confirms_read,
-        find_highest_entry, find_promised_ballot, get_base,
+        find_chosen_entry, find_highest_entry, find_promised_ballot, get_base,
     },
 };
 
@@ -170,6 +170,19 @@ impl RegisterModel {
             }
             None => return None,
         }
+        Some(())
+    }
+
+    pub(super) fn inspect_all_holders(&self, state: &mut State, index: usize) -> Option<()> {
+        let mask = state.list_masks(self.holder_count).next()?;
+        let holder_count = match self.has_mutation(Mutation::QuorumIsUnanimous) {
+            true => self.get_quorum_size(),
+            false => self.holder_count,
+        };
+        let entry = find_chosen_entry(state.list_entries(mask), holder_count)?;
+        state.calls[index]?;
+        let Client::Writer(proposer, _) = &mut state.clients[index] else { return None };
+        proposer.handle_unanimous_entry(entry, state.epoch, &state.counters);
         Some(())
     }
 

@@ -62,6 +62,8 @@ pub enum Mutation {
     SealOnlyTombstones,
     /// A writer proposes a version that a purge may have forgotten.
     IgnorePurge,
+    /// A writer takes the answers of a quorum for those of every holder.
+    QuorumIsUnanimous,
     /// Anti-entropy spreads the highest entry, chosen or not.
     SpreadHighestEntry,
     /// Garbage collection removes pending fragments of the current epoch.
@@ -140,6 +142,8 @@ pub enum Action {
     Learn { client: usize },
     /// A client reads the entries of a quorum.
     Inspect { client: usize, mask: u8 },
+    /// A writer learns that every holder has one entry.
+    InspectAll { client: usize },
     /// A writer's release reaches every synced holder.
     Release { release: usize },
     /// Anti-entropy and garbage collection reach every holder.
@@ -226,6 +230,9 @@ impl RegisterModel {
                 }
             }
         }
+        if state.counters.sealed > 0 {
+            actions.extend(clients.clone().map(|client| Action::InspectAll { client }));
+        }
         actions.extend(clients.map(|client| Action::Learn { client }));
         actions.extend((0..state.releases.len()).map(|release| Action::Release { release }));
         for holder in 0..self.holder_count {
@@ -255,6 +262,7 @@ impl RegisterModel {
             }
             Action::Learn { client } => self.learn_proposal(&mut next, client),
             Action::Inspect { client, mask } => self.inspect_entries(&mut next, client, mask),
+            Action::InspectAll { client } => self.inspect_all_holders(&mut next, client),
             Action::Release { release } => Self::deliver_release(&mut next, release),
             Action::Spread => self.spread_entry(&mut next),
             Action::EndEpoch { holder } => self.end_epoch(&mut next, holder),

@@ -40,7 +40,6 @@ fn purge_of_earlier_deletes_changes_no_base() {
 }
 
 #[test]
-#[should_panic(expected = "hide whether it has taken effect")]
 fn put_whose_accept_the_last_step_of_a_purge_refuses_is_acknowledged() {
     run_on_range(15, async |cluster, _, outsiders| {
         let writer = outsiders[0];

@@ -190,7 +190,6 @@ fn queued_put_releases_its_value_when_its_client_leaves() {
 }
 
 #[test]
-#[should_panic(expected = "a purge has refused a put before its timeout")]
 fn put_succeeds_although_a_purge_seals_its_version() {
     run_on_range(15, async |cluster, holders, outsiders| {
         let writer = outsiders[0];

@@ -114,7 +114,9 @@ async fn accept_proposals(
             STORE_QUORUM,
             is_transfer,
         );
-        let outcome = store_round.run_concurrently(group, accept).await?;
+        let outcome = store_round.run_concurrently(group, accept).await;
+        // The epoch may have ended with a purge.
+        let outcome = outcome.inspect_err(|_| store_round.report_unanimous_entries(group))?;
         store_round.record_responders(outcome.responders);
         group[0].refused_accept_count += u32::from(!outcome.is_chosen.contains(&true));
         for ((index, (_, entry)), is_chosen) in
@@ -157,6 +159,11 @@ impl Coordinator {
             store_round.await_quorum(group).await?;
         }
 
+        if group.iter().any(|write| write.proposer.needs_all_holders(&descriptor.counters)) {
+            store_round.await_remaining_holders(group).await?;
+            store_round.report_unanimous_entries(group);
+            store_round.await_quorum(group).await?;
+        }
         let mut promises =
             Vec::from_iter((0..group.len()).map(|index| store_round.list_promises(index)));
         let find_ballot = |promises: &Vec<_>| find_promised_ballot(promises, epoch, COMMIT_QUORUM);

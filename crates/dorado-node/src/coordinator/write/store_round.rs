@@ -13,7 +13,7 @@ use dorado_core::{
     overload::Priority,
     packing::Rows,
     quorum::{SLOT_COUNT, STORE_QUORUM},
-    register::KeyPromise,
+    register::{KeyPromise, find_chosen_entry},
     wire::Added,
 };
 use dorado_net::TrafficClass;
@@ -226,6 +226,39 @@ impl<'a> StoreRound<'a> {
     /// Returns the promises so far for the write at `row_index` of the group.
     pub fn list_promises(&self, row_index: usize) -> Vec<KeyPromise> {
         self.promises.iter().filter_map(|answer| answer.get(row_index).copied()).collect()
+    }
+
+    /// Waits for the holders beyond the quorum, but not for one that has failed or stalled.
+    pub async fn await_remaining_holders(
+        &mut self,
+        group: &[PendingWrite],
+    ) -> Result<(), Interruption> {
+        let Coordinator { runtime, timing, .. } = self.coordinator;
+        let handle_events = async {
+            while !self.round.is_settled() {
+                self.handle_next_event(group).await?;
+            }
+            Ok(())
+        };
+        runtime.run_with_timeout(timing.stall_interval, handle_events).await.unwrap_or(Ok(()))
+    }
+
+    /// Tells each write of `group` the entry of its key, if all 14 holders have answered with one.
+    pub fn report_unanimous_entries(&self, group: &mut [PendingWrite]) {
+        let descriptor = &self.route.descriptor;
+        if descriptor.counters.sealed == 0 || !descriptor.is_recorded_synced() {
+            return;
+        }
+        for (index, write) in group.iter_mut().enumerate() {
+            let entries = self.promises.iter().filter_map(|answer| Some(answer.get(index)?.entry));
+            if let Some(entry) = find_chosen_entry(entries, SLOT_COUNT) {
+                write.proposer.handle_unanimous_entry(
+                    entry,
+                    descriptor.epoch,
+                    &descriptor.counters,
+                );
+            }
+        }
     }
 
     /// Returns the output of `later_round`, and meanwhile records the answers of slower holders.
