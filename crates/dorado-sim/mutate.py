@@ -231,7 +231,7 @@ MUTATIONS = {
     "first_prepare_preempts": ("dorado-core", "!(is_reserved && may_decline)", "true"),
     "winner_overtakes_waiting_writers": ("dorado-core", "state.writer_count > 1", "false"),
     "accept_below_promise": ("dorado-core", "&& proposal.ballot >= promised", ""),
-    "back_off_less_than_an_accept": ("dorado-core", "now + accept_time + timeout", "now + timeout"),
+    "back_off_less_than_an_accept": ("dorado-core", "now + accept_time;", "now;"),
     "keep_undecodable_proposal": ("dorado-node", "undecodable_keys.push(set.key.clone());", ""),
     "ignore_complete_epochs": ("dorado-core", "*epoch > ballot.epoch", "*epoch < ballot.epoch"),
     "reopen_during_commit": ("dorado-node", "store.close().await;\n        }\n        result", "}result"),

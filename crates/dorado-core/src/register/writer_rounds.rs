@@ -92,11 +92,12 @@ impl WriterRound {
         now: Duration,
         random: u64,
     ) -> WriterStep {
+        let competitor_end = now + accept_time;
         let (round, phase) = match self.draw.filter(|(round, _)| *round >= open_block) {
-            None => self.draw_round(open_block, round_trip, now, random),
+            None => self.draw_round(open_block, round_trip, competitor_end, random),
             Some((round, Phase::Prepared)) => {
                 let timeout = round_trip * (BLOCK_ROUND_TRIP_COUNT << self.timeout_count);
-                (round, Phase::Preempted(now + accept_time + timeout))
+                (round, Phase::Preempted(competitor_end + timeout))
             }
             Some((round, Phase::Preempted(deadline))) if now >= deadline => {
                 self.timeout_count = MAX_DOUBLING_COUNT.min(self.timeout_count + 1);
@@ -104,7 +105,7 @@ impl WriterRound {
             }
             Some(draw) => draw,
         };
-        let poll_time = now + round_trip.max(accept_time / 4);
+        let poll_time = now + round_trip;
         match phase {
             // The answer of a poll would arrive too late.
             Phase::Delayed(time) if time <= poll_time + round_trip => {
@@ -124,7 +125,7 @@ impl WriterRound {
         &mut self,
         block: u32,
         round_trip: Duration,
-        now: Duration,
+        start_time: Duration,
         random: u64,
     ) -> (u32, Phase) {
         // The distance from the last round of the block.
@@ -138,6 +139,6 @@ impl WriterRound {
         };
         self.loss_count += if self.is_conditional { LEVELS_PER_BLOCK } else { 1 };
         let delay = round_trip * delay_count * rank / BLOCK_MASK;
-        ((block | BLOCK_MASK) - rank, Phase::Delayed(now + delay))
+        ((block | BLOCK_MASK) - rank, Phase::Delayed(start_time + delay))
     }
 }

@@ -36,6 +36,8 @@ fn run_with_options(options: ClusterOptions, script: impl AsyncFnOnce(&Cluster, 
         put_values(cluster, holders[13], KEY_COUNT, VALUE_BYTES).await;
         wait_until_stable(cluster).await;
         assert_eq!(cluster.list_ranges().len(), 1);
+        // The load has moved slots.
+        let holders = cluster.list_holders(KEY.as_bytes());
         cluster.get_network().add_filter(move |message| match message.decode_request() {
             Some(
                 Request::Peer(PeerRequest::FetchFragments(_))
