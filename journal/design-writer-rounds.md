@@ -29,8 +29,13 @@ On real peers, 8 clients each read and replaced one key for 40 s. Links had roun
 | --- | --- |
 | Uniform draws, up to 8 round trips | 18, 14, 7, 4, 2, 2, 8, 2 |
 | The same, and a winner skips its get | 22, 14, 1, 4, 3, 4, 8, 5 |
+| **Draws rise with the key's conflicts at the coordinator, up to 6 round trips** | 6, 6, 5, 5, 7, 5, 6, 6 |
+| The same, and a winner skips its get | 6, 5, 5, 5, 6, 7, 8, 6 |
+| The same, all through one peer | 9, 5, 6, 7, 0, 7, 6, 7 |
+| Through one peer, at 80 ms, two runs of 80 s | 22, 21, 11, 22, 24, 11, 24, 29 and 19, 16, 22, 17, 18, 23, 22, 22 |
 
 The simulator had shown 29 to 65 for uniform draws, so it hid how much a short round trip gains. A lost conditional write ends with its 412, so only the coordinator can count losses.
+It cannot tell its own clients apart, so their shares are random, and one can miss 47 turns in a row.
 
 ## Plain puts
 
