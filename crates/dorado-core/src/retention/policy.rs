@@ -94,6 +94,28 @@ impl RetentionPolicy {
         *self.station_periods_s.get(station).unwrap_or(&self.default_period_s)
     }
 
+    /// Returns true if `other` keeps the readings of some station longer.
+    pub fn has_shorter_period(&self, other: &RetentionPolicy) -> bool {
+        let lengthened = self.lengthen_periods(other);
+        lengthened.default_period_s != self.default_period_s
+            || (lengthened.station_periods_s.iter())
+                .any(|(station, period_s)| *period_s != self.get_period_s(station))
+    }
+
+    /// Returns this policy with the longer of its period and that of `other`, for each station.
+    pub fn lengthen_periods(&self, other: &RetentionPolicy) -> RetentionPolicy {
+        let select_longer = |own_s: Option<u64>, other_s: Option<u64>| Some(own_s?.max(other_s?));
+        let stations = self.station_periods_s.keys().chain(other.station_periods_s.keys());
+        let station_periods_s = stations.map(|name| {
+            (name.clone(), select_longer(self.get_period_s(name), other.get_period_s(name)))
+        });
+        RetentionPolicy {
+            default_period_s: select_longer(self.default_period_s, other.default_period_s),
+            station_periods_s: station_periods_s.collect(),
+            ..self.clone()
+        }
+    }
+
     /// Returns the shortest time between two rises of a cutoff, or `None` if nothing expires.
     pub fn get_rise_interval(&self) -> Option<Duration> {
         self.list_periods().min().map(|period_s| Duration::from_secs(get_rise_s(period_s)))

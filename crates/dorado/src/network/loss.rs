@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::{
     NetworkDirectory,
     acceptance::wait_for_sync,
-    retention::send_policy_again,
+    policy_change::send_policy_again,
     revoke::{revoke_credentials_again, revoke_peers_again},
 };
 use crate::{
@@ -213,7 +213,7 @@ pub async fn start_generations(
 ) -> anyhow::Result<()> {
     let messages = remedy.get_messages();
     revoke_credentials_again(network, client).await?;
-    send_policy_again(network, client).await?;
+    send_policy_again(network, client, matches!(remedy, Remedy::AcceptRestore)).await?;
     let mut shown: Vec<Rectangle> = Vec::new();
     let mut pages = ProposalPages::new(network, client, remedy, vec![interval]);
     while let Some(proposals) = pages.fetch_page().await.context("nothing was signed")? {

@@ -16,6 +16,7 @@ mod ledger;
 mod login;
 mod loss;
 mod peers;
+mod policy_change;
 pub mod policy_record;
 mod retention;
 mod revoke;

@@ -1,19 +1,15 @@
 //! `dorado network retention`.
 
-use std::time::SystemTime;
-
 use anyhow::{Context, ensure};
 use dorado_client::{Client, ScanParameters, Station, Timestamp};
 use dorado_core::{
-    packing,
     retention::RetentionPolicy,
     station_limits::{StationLimits, WriteRate},
 };
-use dorado_net::RootKey;
 use dorado_readings::split_reading_key;
 use dorado_tables::export::escape_for_terminal;
 
-use super::{NetworkDirectory, OnlineNetwork};
+use super::{OnlineNetwork, policy_change::PolicyChange};
 use crate::{
     client::Target,
     create_usage_error,
@@ -83,12 +79,18 @@ fn format_period(period_s: Option<u64>) -> String {
     }
 }
 
-fn print_policy(policy: &RetentionPolicy) {
-    for (station, period_s) in &policy.station_periods_s {
-        println!("Keep station {}: {}", escape_for_terminal(station), format_period(*period_s));
-    }
+/// Returns a line for each period.
+pub(super) fn format_periods(policy: &RetentionPolicy) -> Vec<String> {
+    let station_lines = policy.station_periods_s.iter().map(|(station, period_s)| {
+        format!("Keep station {}: {}", escape_for_terminal(station), format_period(*period_s))
+    });
     let qualifier = if policy.station_periods_s.is_empty() { "" } else { " other" };
-    println!("Keep all{qualifier} stations: {}", format_period(policy.default_period_s));
+    let default_period = format_period(policy.default_period_s);
+    station_lines.chain([format!("Keep all{qualifier} stations: {default_period}")]).collect()
+}
+
+fn print_policy(policy: &RetentionPolicy) {
+    println!("{}", format_periods(policy).join("\n"));
 }
 
 pub(super) async fn fetch_policy(client: &Client) -> anyhow::Result<RetentionPolicy> {
@@ -174,10 +176,8 @@ async fn print_deletions(client: &Client, policy: &RetentionPolicy) -> anyhow::R
 async fn set_policy(arguments: SetArguments) -> anyhow::Result<()> {
     let SetArguments { period, stations, dry_run, yes, network } = arguments;
     let (directory, client) = (network.resolve_directory()?, network.connect_to_peer().await?);
-    let root_key = directory.read_root_key()?;
-    // A concurrent command would sign a policy without the change of this one.
-    let _lock = directory.lock_root_key()?;
-    let mut policy = find_newest_policy(&directory, &client).await?;
+    let mut change = PolicyChange::start(&directory, &client).await?;
+    let policy = &mut change.policy;
     match period {
         Period::Default if stations.is_empty() => {
             return Err(create_usage_error(format_args!("`default` requires --station")));
@@ -189,8 +189,8 @@ async fn set_policy(arguments: SetArguments) -> anyhow::Result<()> {
         }
     }
     policy.validate().map_err(|reason| create_usage_error(format_args!("{reason}")))?;
-    print_policy(&policy);
-    print_deletions(&client, &policy).await?;
+    print_policy(policy);
+    print_deletions(&client, policy).await?;
     if dry_run {
         return Ok(());
     }
@@ -200,7 +200,7 @@ async fn set_policy(arguments: SetArguments) -> anyhow::Result<()> {
         ensure!(answer == "yes", "not confirmed; the policy is unchanged");
     }
     let is_first_policy = policy.serial == 0;
-    publish_policy(&directory, &client, &root_key, policy).await?;
+    change.publish_periods().await?;
     if !is_first_policy {
         let advice = "a restore may bring expired readings back until the command is repeated";
         let unknown_count = (directory.record_cutoffs(&client).await)
@@ -208,61 +208,6 @@ async fn set_policy(arguments: SetArguments) -> anyhow::Result<()> {
         if unknown_count > 0 {
             eprintln!("warning: {unknown_count} intervals could not be examined; {advice}");
         }
-    }
-    Ok(())
-}
-
-/// Returns the policy that a change starts from. Restored peers have that of their backups.
-pub(super) async fn find_newest_policy(
-    directory: &NetworkDirectory,
-    client: &Client,
-) -> anyhow::Result<RetentionPolicy> {
-    let fetched = fetch_policy(client).await?;
-    let recorded = directory.read_policy_record()?;
-    Ok(recorded.filter(|recorded| recorded.serial > fetched.serial).unwrap_or(fetched))
-}
-
-/// Records, signs and sends `policy` with a new serial number. The caller has locked the root key.
-pub(super) async fn publish_policy(
-    directory: &NetworkDirectory,
-    client: &Client,
-    root_key: &RootKey,
-    mut policy: RetentionPolicy,
-) -> anyhow::Result<()> {
-    // The clock also outranks an earlier policy that the asked peers have not received.
-    let unix_time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    policy.serial = policy.serial.saturating_add(1).max(unix_time_ms);
-    directory.write_policy_record(&policy)?;
-    let peer_count = (send_policy(client, root_key, policy).await)
-        .context("the policy is signed, and may take effect; repeat the command to be certain")?;
-    println!("The selected peer and {peer_count} others have the policy; gossip does the rest.");
-    if peer_count == 0 {
-        eprintln!("warning: no other peer has confirmed it; repeat the command on another peer");
-    }
-    Ok(())
-}
-
-/// Returns how many other peers have confirmed `policy`.
-async fn send_policy(
-    client: &Client,
-    root_key: &RootKey,
-    policy: RetentionPolicy,
-) -> anyhow::Result<usize> {
-    let signed = packing::encode(&root_key.sign_policy(policy));
-    (client.install_retention_policy(&signed).await).with_context(|| {
-        format!("peer {} did not confirm the retention policy", client.get_address())
-    })
-}
-
-/// Sends the recorded policy again. Restored peers have that of their backups, whose periods may be shorter.
-pub(super) async fn send_policy_again(
-    directory: &NetworkDirectory,
-    client: &Client,
-) -> anyhow::Result<()> {
-    if let Some(recorded) = directory.read_policy_record()?
-        && recorded.serial > fetch_policy(client).await?.serial
-    {
-        send_policy(client, &directory.read_root_key()?, recorded).await?;
     }
     Ok(())
 }

@@ -2,10 +2,7 @@
 
 use anyhow::ensure;
 
-use super::{
-    OnlineNetwork,
-    retention::{find_newest_policy, publish_policy},
-};
+use super::{OnlineNetwork, policy_change::PolicyChange};
 use crate::terminal::{check_input_is_terminal, read_answer};
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -36,16 +33,14 @@ pub async fn run_spares_command(arguments: SparesArguments) -> anyhow::Result<()
         return Ok(());
     };
     let directory = network.resolve_directory()?;
-    let root_key = directory.read_root_key()?;
-    let _lock = directory.lock_root_key()?;
-    let mut policy = find_newest_policy(&directory, &client).await?;
-    policy.disables_spares = setting == SpareSetting::Off;
-    if policy.disables_spares && !yes {
+    let mut change = PolicyChange::start(&directory, &client).await?;
+    change.policy.disables_spares = setting == SpareSetting::Off;
+    if change.policy.disables_spares && !yes {
         check_input_is_terminal()?;
         let answer = read_answer(
             "Without spares, values are lost if peers leave faster than repair runs. Type \"yes\" to sign:",
         )?;
         ensure!(answer == "yes", "not confirmed; the setting is unchanged");
     }
-    publish_policy(&directory, &client, &root_key, policy).await
+    change.publish_settings().await
 }

@@ -4,10 +4,7 @@ use anyhow::ensure;
 use dorado_core::station_limits::{StationLimits, WriteRate};
 use dorado_tables::export::escape_for_terminal;
 
-use super::{
-    OnlineNetwork,
-    retention::{fetch_policy, find_newest_policy, publish_policy},
-};
+use super::{OnlineNetwork, policy_change::PolicyChange, retention::fetch_policy};
 use crate::{
     client::parse_station,
     units::{format_write_rate, parse_write_rate},
@@ -61,13 +58,12 @@ async fn change_limits(
     apply_change: impl FnOnce(&mut StationLimits) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let directory = network.resolve_directory()?;
-    let root_key = directory.read_root_key()?;
+    // The error for an absent root key comes before any about the peer.
+    directory.read_root_key()?;
     let client = network.connect_to_peer().await?;
-    let _lock = directory.lock_root_key()?;
-    let mut policy = find_newest_policy(&directory, &client).await?;
-    apply_change(&mut policy.station_limits)?;
-    policy.validate()?;
-    publish_policy(&directory, &client, &root_key, policy).await
+    let mut change = PolicyChange::start(&directory, &client).await?;
+    apply_change(&mut change.policy.station_limits)?;
+    change.publish_settings().await
 }
 
 /// Runs `dorado network rate`.
