@@ -47,6 +47,19 @@ pub struct ErrorDetail {
     pub retry_after_s: Option<u64>,
 }
 
+/// How a command of many reads or conditional writes continues after an error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorClass {
+    /// The peer is busy, and has written nothing.
+    RetrySamePeer,
+    /// The peer or the holders have failed. A write may have taken effect.
+    RetryOtherPeer,
+    /// This write is refused for its key or value. Other writes may succeed.
+    SkipRow,
+    /// The remaining requests would fail too.
+    Stop,
+}
+
 /// The acknowledgement of a put or a delete.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct WriteReceipt {

@@ -152,7 +152,7 @@ async fn delete_keys(client: &RetryingClient, deletes: Vec<ConditionalWrite>) ->
             WriteFailure::Conflict { has_value, .. } => {
                 outcome.rewritten_count += usize::from(has_value);
             }
-            WriteFailure::Error(error) => {
+            WriteFailure::Error(_, error) => {
                 outcome.failures.push((deletes[index].write.key.clone(), error));
             }
         }

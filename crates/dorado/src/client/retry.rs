@@ -11,8 +11,8 @@ use std::{
 };
 
 use dorado_client::{
-    CONFLICT_CODE, Client, ClientError, ConditionalWrite, KeyBase, PRECONDITION_FAILED_CODE,
-    UNAVAILABLE_CODE,
+    CONFLICT_CODE, Client, ClientError, ConditionalWrite, ErrorClass, KeyBase,
+    PRECONDITION_FAILED_CODE,
 };
 
 use super::Target;
@@ -36,7 +36,16 @@ pub enum WriteFailure {
         /// True if there was an earlier attempt, which may have taken effect.
         is_repeated: bool,
     },
-    Error(String),
+    Error(ErrorClass, String),
+}
+
+impl WriteFailure {
+    fn get_class(&self) -> ErrorClass {
+        match self {
+            WriteFailure::Conflict { .. } => ErrorClass::SkipRow,
+            WriteFailure::Error(class, _) => *class,
+        }
+    }
 }
 
 /// A client that selects a peer again after a failure. Clones share the selection.
@@ -107,41 +116,53 @@ impl RetryingClient {
     pub async fn write_batch(&self, writes: &[ConditionalWrite]) -> BTreeMap<usize, WriteFailure> {
         let mut failures = BTreeMap::new();
         let mut indexes: Vec<_> = (0..writes.len()).collect();
-        let (mut attempt_index, mut is_repeated) = (0, false);
+        let (mut attempt_index, mut is_repeated, mut progress_time) = (0, false, Instant::now());
         while !indexes.is_empty() {
             let attempt: Vec<_> = indexes.iter().map(|index| &writes[*index]).collect();
             let errors = self.attempt_batch(&attempt, is_repeated).await;
+            let mut has_peer_failed = false;
             for (index, error) in std::mem::take(&mut indexes).into_iter().zip(errors) {
                 failures.remove(&index);
-                if let Some((failure, is_transient)) = error {
-                    failures.insert(index, failure);
-                    indexes.extend(is_transient.then_some(index));
+                let Some(failure) = error else { continue };
+                match failure.get_class() {
+                    ErrorClass::RetrySamePeer => indexes.push(index),
+                    ErrorClass::RetryOtherPeer => {
+                        has_peer_failed = true;
+                        indexes.push(index);
+                    }
+                    ErrorClass::SkipRow | ErrorClass::Stop => {}
                 }
+                failures.insert(index, failure);
             }
             if indexes.len() < attempt.len() {
-                attempt_index = 0;
+                (attempt_index, progress_time) = (0, Instant::now());
             }
-            if indexes.is_empty() || !self.prepare_retry(attempt_index).await {
+            is_repeated |= has_peer_failed;
+            if indexes.is_empty() {
+                break;
+            } else if !has_peer_failed && progress_time.elapsed() < OVERLOAD_TIMEOUT {
+                tokio::time::sleep(OVERLOAD_DELAY).await;
+            } else if self.prepare_retry(attempt_index).await {
+                attempt_index += 1;
+            } else {
                 break;
             }
-            (attempt_index, is_repeated) = (attempt_index + 1, true);
         }
         failures
     }
 
-    /// Returns the failure of each of `writes`, and whether another attempt may succeed.
+    /// Returns the failure of each of `writes`.
     async fn attempt_batch(
         &self,
         writes: &[&ConditionalWrite],
         is_repeated: bool,
-    ) -> Vec<Option<(WriteFailure, bool)>> {
+    ) -> Vec<Option<WriteFailure>> {
         let client = self.get_client();
-        let results = match retry_while_overloaded(|| client.write_conditional_batch(writes)).await
-        {
+        let results = match client.write_conditional_batch(writes).await {
             Ok(results) => results,
             Err(error) => {
-                let failure = WriteFailure::Error(error.to_string());
-                return vec![Some((failure, is_transient(&error))); writes.len()];
+                let failure = WriteFailure::Error(error.get_class(), error.to_string());
+                return vec![Some(failure); writes.len()];
             }
         };
         let errors = results.into_iter().map(Result::err);
@@ -149,9 +170,9 @@ impl RetryingClient {
             error.map(|error| match error.code.as_str() {
                 CONFLICT_CODE | PRECONDITION_FAILED_CODE => {
                     let has_value = error.current_version.is_some();
-                    (WriteFailure::Conflict { has_value, is_repeated }, false)
+                    WriteFailure::Conflict { has_value, is_repeated }
                 }
-                code => (WriteFailure::Error(error.to_string()), code == UNAVAILABLE_CODE),
+                _ => WriteFailure::Error(error.get_class(), error.to_string()),
             })
         }))
     }
@@ -164,8 +185,9 @@ pub async fn retry_while_overloaded<T, F: Future<Output = Result<T, ClientError>
     let start_time = Instant::now();
     loop {
         match send_request().await {
-            Err(ClientError::Api { code, .. })
-                if code == "overloaded" && start_time.elapsed() < OVERLOAD_TIMEOUT => {}
+            Err(error)
+                if error.get_class() == ErrorClass::RetrySamePeer
+                    && start_time.elapsed() < OVERLOAD_TIMEOUT => {}
             result => return result,
         }
         tokio::time::sleep(OVERLOAD_DELAY).await;
@@ -174,5 +196,8 @@ pub async fn retry_while_overloaded<T, F: Future<Output = Result<T, ClientError>
 
 /// Returns false if the peer has refused the request itself.
 pub fn is_transient(error: &ClientError) -> bool {
-    error.get_status().is_none_or(|status| status >= 500)
+    match error.get_class() {
+        ErrorClass::RetrySamePeer | ErrorClass::RetryOtherPeer => true,
+        ErrorClass::SkipRow | ErrorClass::Stop => false,
+    }
 }

@@ -2,6 +2,7 @@
 
 use anyhow::ensure;
 use dorado_client::{Timestamp, format_reading_key};
+use serde_json::json;
 
 use crate::{
     harness::*,
@@ -69,13 +70,22 @@ async fn dry_run_counts_only_prefixes_with_readings() {
     output.assert_exit(0, "no readings of station \"notes\"");
 }
 
-/// Returns the first `restored_count` peers to their backups, and accepts that restore.
-async fn restore_and_accept(cluster: &mut Cluster, restored_count: usize) {
+const PEER_FLAGS: &str = "--network cluster/network --data-dir cluster/peer-0";
+
+async fn restore_cluster(cluster: &mut Cluster, restored_count: usize) {
     cluster.kill_peers(0..14).await;
     restore_peers(cluster, restored_count);
     cluster.restart_peers(0..14).await;
-    let command =
-        "network accept-restore --force --network cluster/network --data-dir cluster/peer-0";
+}
+
+/// Returns the first `restored_count` peers to their backups, and accepts that restore.
+async fn restore_and_accept(cluster: &mut Cluster, restored_count: usize) {
+    restore_cluster(cluster, restored_count).await;
+    accept_restore(cluster).await;
+}
+
+async fn accept_restore(cluster: &Cluster) {
+    let command = format!("network accept-restore --force {PEER_FLAGS}");
     wait_until("the restore is accepted", async || {
         let output = cluster.run_dorado(&format!("{command} --yes --timeout-ms 30000")).await;
         let result = cluster.create_client(0).get("a/notes").await;
@@ -138,7 +148,19 @@ async fn restore_of_most_holders_brings_no_expired_reading_back() {
 #[tokio::test]
 async fn restore_of_every_peer_brings_no_expired_reading_back() {
     let (mut cluster, old_key) = expire_reading_after_backup().await;
-    restore_and_accept(&mut cluster, 14).await;
+    restore_cluster(&mut cluster, 14).await;
+    // The directory could as well be a backup from before a longer period.
+    let arguments = format!("network accept-restore --force --yes {PEER_FLAGS}");
+    cluster.run_dorado(&arguments).await.assert_exit(1, "run `dorado network retention set`");
+    assert_eq!(get_default_period_s(&cluster).await, None);
+    wait_until("the period is set", async || {
+        let arguments = format!("network retention set 30d --yes --timeout-ms 1000 {PEER_FLAGS}");
+        let output = cluster.run_dorado(&arguments).await;
+        ensure!(output.status.success(), "{}", output.stderr);
+        Ok(())
+    })
+    .await;
+    accept_restore(&cluster).await;
     assert_key_is_absent(&cluster, &old_key).await;
 }
 
@@ -176,4 +198,72 @@ async fn spares_are_turned_off_and_on_without_a_change_of_the_periods() {
     assert_eq!(run("spares").await.assert_success(), "Spares are off.\n");
     run("spares on").await.assert_success();
     wait_for_spares(1).await;
+}
+
+async fn get_default_period_s(cluster: &Cluster) -> Option<u64> {
+    cluster.create_client(0).get_retention_policy().await.unwrap().default_period_s
+}
+
+#[tokio::test]
+async fn no_command_publishes_the_period_of_a_failed_retention_set() {
+    let cluster = Cluster::start(14, "").await;
+    for (serial, arguments) in [
+        (1_u64 << 42, "suspend 8812"),
+        (2 << 42, "resume 8812"),
+        (3 << 42, "network rate 1MB/day"),
+        (4 << 42, "network spares on"),
+        (5 << 42, "network declare-lost --yes"),
+        (6 << 42, "network retention set 1d --station b --yes"),
+    ] {
+        let policy =
+            json!({"serial": serial, "default_period_s": 60, "station_periods_s": {"a": 60}});
+        let record = json!({"format_version": 1, "policy": policy}).to_string();
+        std::fs::write(cluster.get_path("cluster/network/retention.json"), record).unwrap();
+        cluster.run_dorado(arguments).await.assert_success();
+        let policy = cluster.create_client(0).get_retention_policy().await.unwrap();
+        assert!(policy.serial > serial, "{arguments}");
+        assert_eq!((policy.default_period_s, policy.station_periods_s["a"]), (None, None));
+    }
+}
+
+#[tokio::test]
+async fn outdated_directory_and_peers_do_not_outrank_a_longer_period() {
+    let cluster = Cluster::start(14, "").await;
+    cluster.run_dorado("network retention set 60s --yes").await.assert_success();
+    copy_directory(&cluster.get_path("cluster/network"), &cluster.get_path("older"));
+    cluster.run_dorado("network retention set forever --yes").await.assert_success();
+    let newest = cluster.create_client(0).get_retention_policy().await.unwrap();
+
+    let (_first, client) = cluster.start_node(14, "--network older").await;
+    let arguments = "suspend 8812 --network older --data-dir peer-14";
+    cluster.run_dorado(arguments).await.assert_exit(1, "no other peer has confirmed");
+    let flags = format!("--network older --join {}", cluster.get_listen_address(14));
+    let _second = cluster.start_node(15, &flags).await;
+    wait_until("the separate peers have the suspension", async || {
+        ensure!(cluster.run_dorado(arguments).await.status.success());
+        Ok(())
+    })
+    .await;
+    assert!(client.get_retention_policy().await.unwrap().serial < newest.serial);
+}
+
+#[tokio::test]
+async fn import_rejects_expired_rows_and_writes_the_others() {
+    let cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let (client, old_key) = (cluster.create_client(0), format!("a/{OLD_TIME}"));
+    client.put(&old_key, "old").await.unwrap();
+    cluster.run_dorado("network retention set 30d --yes").await.assert_success();
+    wait_until("the old reading has expired", async || {
+        ensure!(client.get(&old_key).await?.is_none());
+        Ok(())
+    })
+    .await;
+    let times_s = (0..20_000).map(|index| 1_600_000_000 + index);
+    let times_s = times_s.chain((0..10).map(|index| Timestamp::now().as_second() - 60 * index));
+    let rows = times_s.map(|time_s| format!("{},1\n", Timestamp::from_second(time_s).unwrap()));
+    std::fs::write(cluster.get_path("a.csv"), format!("time,t\n{}", String::from_iter(rows)))
+        .unwrap();
+    let output = cluster.run_dorado("import a.csv --station a --timeout-ms 60000").await;
+    output.assert_exit(1, "20000 of 20010 rows were rejected");
+    assert_eq!(scan_completely(&client, &Default::default()).await.len(), 10);
 }

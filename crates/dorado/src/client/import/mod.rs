@@ -25,7 +25,10 @@ use dorado_tables::import::{
 use tokio::task::JoinSet;
 
 pub use self::arguments::ImportArguments;
-use self::{report::Report, store::Stored};
+use self::{
+    report::Report,
+    store::{RowOutcome, Stored},
+};
 use super::retry::RetryingClient;
 use crate::terminal::{create_progress_bar, print_json};
 
@@ -176,15 +179,26 @@ impl Importer {
         report.bar =
             create_progress_bar(report.counts.row_count - report.counts.rejected_count, template);
         let (mut next_row, mut batches) = (rows.read_row()?, JoinSet::new());
+        // After an error the batches that have started finish, so that the counts have their writes.
+        let mut result = Ok(());
         loop {
-            while next_row.is_some() && batches.len() < CONCURRENT_BATCH_COUNT {
+            while result.is_ok() && next_row.is_some() && batches.len() < CONCURRENT_BATCH_COUNT {
                 let batch = collect_batch(&mut rows, &mut next_row, report)?;
                 batches.spawn(self.clone().import_batch(batch));
             }
-            let Some(result) = batches.join_next().await else { return Ok(()) };
-            let (batch, relations) = result??;
+            let Some(joined) = batches.join_next().await else { return result };
+            let (batch, outcomes, batch_result) = joined?;
+            result = result.and(batch_result);
             report.bar.inc(batch.len() as u64);
-            for (row, relation) in batch.iter().zip(relations) {
+            for (row, outcome) in batch.iter().zip(outcomes) {
+                let relation = match outcome {
+                    RowOutcome::Compared(relation) => relation,
+                    RowOutcome::Refused(reason) => {
+                        report.reject_row(row.origin, &reason)?;
+                        continue;
+                    }
+                    RowOutcome::Unacknowledged => continue,
+                };
                 match relation {
                     Stored::Absent => report.counts.written_count += 1,
                     Stored::Equal => report.counts.unchanged_count += 1,
@@ -234,21 +248,23 @@ impl Importer {
     async fn import_batch(
         self,
         rows: Vec<SortedRow>,
-    ) -> anyhow::Result<(Vec<SortedRow>, Vec<Stored>)> {
+    ) -> (Vec<SortedRow>, Vec<RowOutcome>, anyhow::Result<()>) {
         let confirms_loss = self.overwrite_unavailable && !self.overwrite;
         let comparisons =
             store::compare_rows(&self.client, &rows.iter().collect::<Vec<_>>(), confirms_loss)
-                .await?;
-        let relations = match self.dry_run {
-            true => comparisons.into_iter().map(|(relation, _)| relation).collect(),
-            false => {
-                store::write_rows(&self.client, &rows, comparisons, |relation| {
-                    self.is_written(relation)
-                })
-                .await?
+                .await;
+        let (outcomes, result) = match comparisons {
+            Err(error) => (Vec::new(), Err(error)),
+            Ok(comparisons) if self.dry_run => {
+                let relations = comparisons.into_iter().map(|(relation, _)| relation);
+                (relations.map(RowOutcome::Compared).collect(), Ok(()))
+            }
+            Ok(comparisons) => {
+                let is_written = |relation| self.is_written(relation);
+                store::write_rows(&self.client, &rows, comparisons, is_written).await
             }
         };
-        Ok((rows, relations))
+        (rows, outcomes, result)
     }
 }
 

@@ -18,7 +18,7 @@ use crate::client::output::open_descriptor;
 /// Rows that are named on standard error.
 const MAX_PRINTED_COUNT: u64 = 10;
 
-/// The rows by outcome. Each row of the files is in one of the counts after `row_count`.
+/// The rows by outcome. Unless the import stops, each row is in one of the counts after `row_count`.
 #[derive(Default, Serialize)]
 pub struct Counts {
     pub row_count: u64,

@@ -2,9 +2,9 @@
 
 use std::pin::pin;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use dorado_client::{
-    BatchCondition, BatchWrite, ClientError, ConditionalWrite, KeyBase, MissingCause,
+    BatchCondition, BatchWrite, ClientError, ConditionalWrite, ErrorClass, KeyBase, MissingCause,
     MissingInterval, ScanParameters,
 };
 use dorado_core::ValueHash;
@@ -209,17 +209,28 @@ async fn visit_stored_keys(
     Ok(())
 }
 
-/// Writes the rows whose relation `is_written` selects, and returns the relation of every row. Fails unless
-/// each is acknowledged, or becomes [`Stored::Equal`], [`Stored::Changed`] or [`Stored::PossiblyDeleted`].
+/// What an import has done with a row.
+pub enum RowOutcome {
+    /// It has this relation. If that is one that the import writes, the write is acknowledged.
+    Compared(Stored),
+    /// The network refuses this row, for this reason.
+    Refused(String),
+    /// The import stopped before a write of it was acknowledged.
+    Unacknowledged,
+}
+
+/// Writes the rows whose relation `is_written` selects. Returns the outcome of every row, and an error if
+/// one is [`RowOutcome::Unacknowledged`].
 pub async fn write_rows(
     client: &RetryingClient,
     rows: &[SortedRow],
     comparisons: Vec<(Stored, KeyBase)>,
     is_written: impl Fn(Stored) -> bool,
-) -> anyhow::Result<Vec<Stored>> {
-    let (mut relations, mut bases): (Vec<_>, Vec<_>) = comparisons.into_iter().unzip();
+) -> (Vec<RowOutcome>, anyhow::Result<()>) {
+    let (relations, mut bases): (Vec<_>, Vec<_>) = comparisons.into_iter().unzip();
     let mut indexes: Vec<_> =
         (0..rows.len()).filter(|index| is_written(relations[*index])).collect();
+    let mut outcomes = Vec::from_iter(relations.iter().copied().map(RowOutcome::Compared));
     for _ in 0..MAX_CONFLICT_COUNT {
         let create_write = |index: &usize| ConditionalWrite {
             write: BatchWrite {
@@ -230,34 +241,46 @@ pub async fn write_rows(
         };
         let failures = client.write_batch(&Vec::from_iter(indexes.iter().map(create_write))).await;
         let (mut conflicts, mut errors) = (Vec::new(), Vec::new());
+        indexes.iter().for_each(|index| outcomes[*index] = RowOutcome::Compared(relations[*index]));
         for (position, failure) in failures {
             let index = indexes[position];
+            outcomes[index] = RowOutcome::Unacknowledged;
             match failure {
                 WriteFailure::Conflict { is_repeated, .. } => conflicts.push((index, is_repeated)),
-                WriteFailure::Error(error) => errors.push((&rows[index].key, error)),
+                WriteFailure::Error(ErrorClass::SkipRow, reason) => {
+                    outcomes[index] = RowOutcome::Refused(reason);
+                }
+                WriteFailure::Error(_, error) => errors.push((&rows[index].key, error)),
             }
         }
         if let Some((key, error)) = errors.first() {
-            bail!("{} writes were not acknowledged; the first is {key:?}: {error}", errors.len());
+            let count = errors.len();
+            let error =
+                anyhow!("{count} writes were not acknowledged; the first is {key:?}: {error}");
+            return (outcomes, Err(error));
         }
         if conflicts.is_empty() {
-            return Ok(relations);
+            return (outcomes, Ok(()));
         }
         let conflicting_rows = Vec::from_iter(conflicts.iter().map(|(index, _)| &rows[*index]));
-        let comparisons = compare_rows(client, &conflicting_rows, false).await?;
+        let comparisons = match compare_rows(client, &conflicting_rows, false).await {
+            Ok(comparisons) => comparisons,
+            Err(error) => return (outcomes, Err(error)),
+        };
         indexes.clear();
         for ((index, is_repeated), (relation, base)) in conflicts.into_iter().zip(comparisons) {
             if relation == Stored::Equal {
-                relations[index] = Stored::Equal;
+                outcomes[index] = RowOutcome::Compared(Stored::Equal);
             } else if base.has_value || base.has_tombstone || bases[index].has_value {
-                relations[index] = Stored::Changed;
+                outcomes[index] = RowOutcome::Compared(Stored::Changed);
             } else if is_repeated {
-                relations[index] = Stored::PossiblyDeleted;
+                outcomes[index] = RowOutcome::Compared(Stored::PossiblyDeleted);
             } else {
                 bases[index] = base;
                 indexes.push(index);
             }
         }
     }
-    bail!("{} writes had {MAX_CONFLICT_COUNT} conflicts with purges", indexes.len())
+    let count = indexes.len();
+    (outcomes, Err(anyhow!("{count} writes had {MAX_CONFLICT_COUNT} conflicts with purges")))
 }
