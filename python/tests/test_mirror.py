@@ -133,6 +133,18 @@ def test_mirror_keeps_rows_that_a_loss_may_have_changed(
     assert read_temperatures(directory) == [0, 1, 5]
 
 
+def test_mirror_notices_a_loss_after_one_with_a_later_date(
+    private_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    directory, client = tmp_path / "mirror", connect_client(private_cluster)
+    client.put(KEYS[0], VALUE)
+    close_loss(private_cluster, 3600)
+    run_mirror(private_cluster, directory)
+    client.delete(KEYS[0])
+    close_loss(private_cluster, 10)
+    assert run_mirror(private_cluster, directory) == {"kept": 1}
+
+
 def test_mirror_keeps_expired_readings(private_cluster: LocalCluster, tmp_path: Path) -> None:
     directory, client = tmp_path / "mirror", connect_client(private_cluster)
     for key in KEYS:

@@ -28,6 +28,15 @@ impl ClosedLoss {
     }
 }
 
+/// Returns `unix_time_s`, or else the first second after all of `losses`. A record with a later date
+/// could include a new one, and readers would then see no new loss.
+pub fn choose_closure_time_s<'a>(
+    unix_time_s: u32,
+    losses: impl IntoIterator<Item = &'a ClosedLoss>,
+) -> u32 {
+    losses.into_iter().map(|loss| loss.unix_time_s.saturating_add(1)).fold(unix_time_s, u32::max)
+}
+
 /// Sorts `losses` by time and key, and joins those of one time that overlap or are adjacent.
 pub fn unite_losses(losses: &mut Vec<ClosedLoss>) {
     losses.sort_by_key(|loss| (loss.unix_time_s, loss.interval.start.clone()));

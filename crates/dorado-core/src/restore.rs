@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Descriptor, Incarnation, Rectangle, SlotSet,
     descriptor::{EarlierHolder, GENERATION_EPOCH_BITS},
-    loss::{ClosedLoss, add_losses},
+    loss::{ClosedLoss, add_losses, choose_closure_time_s},
     quorum::{MAX_RESTORED_MEMBERS, PAXOS_QUORUM},
     region::{Role, SyncedMark},
     retention::Cutoffs,
@@ -157,6 +157,7 @@ pub fn create_acceptance(
     survivors: &[SurvivingHolder],
     unix_time_s: u32,
 ) -> Descriptor {
+    let unix_time_s = choose_closure_time_s(unix_time_s, &blocked.closed_losses);
     let loss = ClosedLoss { interval: rectangle.interval.clone(), unix_time_s };
     let holders = blocked.slots.map(|slot| (slot.contact, slot.incarnation));
     let mut accepted = Descriptor::start_generation(rectangle, generation, holders);

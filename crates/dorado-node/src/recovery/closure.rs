@@ -7,7 +7,10 @@
 
 use std::collections::BTreeMap;
 
-use dorado_core::{Key, KeyInterval, Version, loss::ClosedLoss};
+use dorado_core::{
+    Key, KeyInterval, Version,
+    loss::{ClosedLoss, choose_closure_time_s},
+};
 use futures::{StreamExt, stream};
 
 use super::{Recovery, unavailable::find_key_span};
@@ -17,6 +20,18 @@ use crate::{
     quorum::{poll_holders, send_check_request},
     rpc::messages::RequestClosure,
 };
+
+/// Returns `loss` with a date that the records of `ranges` do not hide, whatever clock dated those. A
+/// record of the same date is that of an earlier attempt, unless the request `deletes_keys` in it.
+fn choose_closure_date(loss: &ClosedLoss, ranges: &[RangeState], deletes_keys: bool) -> ClosedLoss {
+    let records = ranges.iter().flat_map(|range| &range.descriptor.closed_losses);
+    let other_records = records.filter(|record| {
+        record.unix_time_s != loss.unix_time_s
+            || deletes_keys && record.interval.overlaps(&loss.interval)
+    });
+    let unix_time_s = choose_closure_time_s(loss.unix_time_s, other_records);
+    ClosedLoss { unix_time_s, ..loss.clone() }
+}
 
 impl Recovery {
     pub async fn close_loss(
@@ -50,14 +65,17 @@ impl Recovery {
                 let keys = range.rectangle.interval.intersect(span);
                 candidates.push(self.find_lost_values(keys, is_selected).await?);
             }
+            let has_candidates = candidates.iter().any(|keys| !keys.is_empty());
             // The listed keys may all have become readable again.
             let has_loss = listed.is_none()
-                || candidates.iter().any(|keys| !keys.is_empty())
+                || has_candidates
                 || ranges.iter().any(|range| range.descriptor.has_open_loss);
+            let dated_loss = choose_closure_date(&loss, &ranges, has_candidates);
             let mut unrecorded_key = has_loss.then_some(interval.start);
             while let Some(start) = unrecorded_key {
                 let unrecorded = KeyInterval { start, end: interval.end.clone() };
-                unrecorded_key = self.record_closure(&loss, generation, unrecorded, false).await?;
+                unrecorded_key =
+                    self.record_closure(&dated_loss, generation, unrecorded, false).await?;
             }
             for keys in candidates {
                 receipts.extend(self.clear_unavailable_keys(keys, authority).await?);
@@ -85,10 +103,7 @@ impl Recovery {
             return Ok(());
         }
         let now_s = self.ring.runtime.get_unix_time().as_secs().try_into().unwrap_or(u32::MAX);
-        // A record with a later date would include this one, and readers would see no new loss.
-        let latest_s = descriptor.closed_losses.iter().map(|loss| loss.unix_time_s).max();
-        let unix_time_s = latest_s.filter(|time_s| *time_s > now_s);
-        let unix_time_s = unix_time_s.map_or(now_s, |time_s| time_s.saturating_add(1));
+        let unix_time_s = choose_closure_time_s(now_s, &descriptor.closed_losses);
         let loss = ClosedLoss { interval: interval.clone(), unix_time_s };
         self.record_closure(&loss, descriptor.get_generation(), interval, false).await.map(drop)
     }

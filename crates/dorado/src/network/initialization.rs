@@ -4,7 +4,8 @@
 //! process only after it was read back from a file that is created once and never replaced.
 //!
 //! A copy of the directory cannot know whether the original has signed one since. So a marker file
-//! identifies the original, from `network create` until an initialization has succeeded.
+//! identifies the original, from `network create` until an initialization has succeeded. Only the
+//! original starts generation 0, so a mirror can tell a forced initialization from the deletion of every key.
 
 use std::{
     fs::{self, File, Metadata},
@@ -16,7 +17,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use dorado_client::{Client, SignedDescriptor};
-use dorado_core::{Descriptor, packing};
+use dorado_core::{Descriptor, Rectangle, descriptor_versions::decode_signed_descriptor, packing};
 
 use super::{FIRST_DESCRIPTOR_NAME, NetworkDirectory};
 use crate::files;
@@ -117,7 +118,7 @@ impl NetworkDirectory {
         may_sign: bool,
     ) -> anyhow::Result<()> {
         let root_key = self.read_root_key()?;
-        let descriptor = (client.propose_first_descriptor().await)
+        let mut descriptor = (client.propose_first_descriptor().await)
             .with_context(|| format!("peer {} proposed no descriptor", client.get_address()))?;
         ensure!(
             may_sign,
@@ -125,6 +126,13 @@ impl NetworkDirectory {
              directory and start that network's peers, or pass --force if it was never initialized",
             self.path.display()
         );
+        if !self.has_original_marker() {
+            let holders = (decode_signed_descriptor(&descriptor)?.slots)
+                .map(|slot| (slot.contact, slot.incarnation));
+            let generation = self.choose_minimum_generation(client).await?;
+            let first = Descriptor::start_generation(Rectangle::default(), generation, holders);
+            descriptor = packing::encode(&Descriptor { has_open_loss: false, ..first }).into();
+        }
         let signature = root_key.sign_message(&descriptor);
         let contents = files::encode_json(&SignedDescriptor { descriptor, signature })?;
         files::create_file_if_absent(path, &contents)

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use anyhow::ensure;
 use bytes::Bytes;
-use dorado_client::{Client, ClientError, IntervalDigest, ScanParameters, ScanSummary};
+use dorado_client::{
+    Client, ClientError, IntervalDigest, MissingInterval, ScanParameters, ScanSummary,
+};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
 use crate::client::retry::RetryingClient;
@@ -36,6 +38,27 @@ pub async fn read_digest(
     client.retry_read(|client| async move { client.read_digest(start, end).await }).await
 }
 
+/// Returns `expected` if some range has that generation, and otherwise the lowest one. Fails with the
+/// intervals without a descriptor if no range is found.
+pub async fn find_generation(
+    client: &RetryingClient,
+    expected: u32,
+) -> Result<Result<u32, Vec<MissingInterval>>, ClientError> {
+    let (mut generations, mut gaps) = (BTreeSet::new(), Vec::new());
+    let mut next_key = Some(String::new());
+    while let Some(start) = next_key.as_deref() {
+        let list_ranges = |client: Client| async move { client.list_ranges(start, None).await };
+        let page = client.retry_read(list_ranges).await?;
+        generations.extend(page.ranges.iter().map(|range| range.generation));
+        if generations.contains(&expected) {
+            return Ok(Ok(expected));
+        }
+        gaps.extend(page.unknown);
+        next_key = page.next_key;
+    }
+    Ok(generations.first().copied().ok_or(gaps))
+}
+
 /// Returns the chunks of `intervals` in key order. Fails if a peer of another `network` answers.
 ///
 /// `file_prefixes` are those of the mirror's files, such as `8812/2027-01`.
@@ -59,22 +82,30 @@ pub fn fetch_chunks(
             let parameters = ScanParameters {
                 start: Some(start.clone()),
                 end: end.clone(),
+                // A cached page may predate the record of a loss.
+                no_cache: true,
                 ..Default::default()
             };
-            let (rows, summary) =
+            let (rows, mut summary) =
                 client.retry_read(|client| scan_rows(client, &parameters)).await?;
             let stations = list_expiring_stations(file_prefixes, &start, end.as_deref(), &summary);
             let expiry_times = stream::iter(stations)
                 .map(|station| read_expiry_time(client, station, &parameters))
                 .buffer_unordered(CONCURRENT_FETCH_COUNT);
             let expiry_times: Vec<_> = expiry_times.try_collect().await?;
-            let is_complete = summary.complete && expiry_times.iter().all(Option::is_some);
+            let mut station_expiry_times = BTreeMap::new();
+            for (station, part) in expiry_times {
+                if part.complete {
+                    station_expiry_times.insert(station, part.expired_before);
+                } else if summary.complete {
+                    (summary.complete, summary.missing) = (false, part.missing);
+                }
+            }
             // A write may have been in the scan, and be undone without a trace before the next run.
             let later = read_digest(client, &start, end.as_deref()).await?;
             ensure!(later.network == network, "the peers of --api are of different networks");
             let digest =
-                digest.filter(|digest| is_complete && later.digest.as_ref() == Some(digest));
-            let station_expiry_times = expiry_times.into_iter().flatten().collect();
+                digest.filter(|digest| summary.complete && later.digest.as_ref() == Some(digest));
             Ok(FetchedChunk { start, end, digest, rows, summary, station_expiry_times })
         };
     parts
@@ -99,23 +130,24 @@ fn list_expiring_stations<'a>(
         .collect()
 }
 
-/// Returns `station` and the expiry time of its keys in `chunk`, or `None` if some are unreadable.
+/// Returns `station` and the summary of its readings in `chunk`, which has their expiry time if it is complete.
 ///
 /// An expiry time never decreases, so it also holds for an earlier scan.
 async fn read_expiry_time(
     client: &RetryingClient,
     station: &str,
     chunk: &ScanParameters,
-) -> Result<Option<(String, Option<String>)>, ClientError> {
+) -> Result<(String, ScanSummary), ClientError> {
     // A time starts with a digit, and `:` follows the digits.
     let parameters = ScanParameters {
         start: chunk.start.clone().max(Some(format!("{station}/0"))),
         end: chunk.end.iter().cloned().chain([format!("{station}/:")]).min(),
         keys_only: true,
+        no_cache: true,
         ..Default::default()
     };
     let (_, summary) = client.retry_read(|client| scan_rows(client, &parameters)).await?;
-    Ok(summary.complete.then(|| (station.to_owned(), summary.expired_before)))
+    Ok((station.to_owned(), summary))
 }
 
 async fn scan_rows(

@@ -5,6 +5,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
+    io::ErrorKind,
     path::{Path, PathBuf},
 };
 
@@ -197,10 +198,16 @@ fn list_parquet_files(directory: &Path) -> std::io::Result<Vec<PathBuf>> {
     let mut paths = Vec::new();
     for entry in fs::read_dir(directory)? {
         let path = entry?.path();
-        if path.is_dir() && !path.ends_with("lost+found") {
-            for entry in fs::read_dir(path)? {
-                paths.push(entry?.path());
-            }
+        if !path.is_dir() {
+            continue;
+        }
+        let entries = match fs::read_dir(&path) {
+            // Such as `lost+found` or `.snapshots`. The mirror's own files in it count as absent.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => continue,
+            entries => entries?,
+        };
+        for entry in entries {
+            paths.push(entry?.path());
         }
     }
     paths.retain(|path| path.extension().is_some_and(|extension| extension == "parquet"));

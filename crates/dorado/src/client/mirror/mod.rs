@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use self::{
     chunk::{Chunks, RowCounts},
-    fetch::{FetchedChunk, fetch_chunks, read_digest},
+    fetch::{FetchedChunk, fetch_chunks, find_generation, read_digest},
     files::MirrorFiles,
 };
 use super::{
@@ -38,7 +38,7 @@ use crate::{
 
 const STATE_FILE_NAME: &str = "mirror.json";
 const LOCK_FILE_NAME: &str = "mirror.lock";
-const STATE_VERSION: u32 = 1;
+const STATE_VERSION: u32 = 2;
 const CONCURRENT_COMPARISON_COUNT: usize = 16;
 /// How often a long run saves its progress.
 const SAVE_INTERVAL: Duration = Duration::from_secs(60);
@@ -62,6 +62,9 @@ struct State {
     version: u32,
     /// The public root key of the network of the last run.
     network: String,
+    /// The generation of one of its ranges. A network that was initialized again has none with it.
+    #[serde(default)]
+    generation: u32,
     /// The hash of each file, by the prefix of its keys.
     file_hashes: BTreeMap<String, String>,
     chunks: Chunks,
@@ -104,7 +107,7 @@ pub async fn run_mirror(arguments: MirrorArguments) -> anyhow::Result<ExitCode> 
     if report.kept_count > 0 {
         eprintln!(
             "note: {} rows were kept that the network lacks or has with other values, after a loss, a \
-             restore or an expiry; `dorado import` restores them, and --prune gives them up",
+             restore or an expiry; `dorado import` restores those that have not expired, and --prune gives them up",
             report.kept_count
         );
     }
@@ -124,15 +127,17 @@ impl Mirror {
         let mut state = read_json_if_present(&state_path)?.unwrap_or_else(|| State {
             version: STATE_VERSION,
             network: String::new(),
+            generation: 0,
             file_hashes: BTreeMap::new(),
             chunks: Chunks::default(),
         });
         ensure!(
-            state.version == STATE_VERSION,
-            "{} has version {}, expected {STATE_VERSION}",
+            (1..=STATE_VERSION).contains(&state.version),
+            "{} has version {}, expected 1 to {STATE_VERSION}",
             state_path.display(),
             state.version
         );
+        state.version = STATE_VERSION;
         ensure!(
             state.chunks.has_first_chunk(),
             "{} is damaged, as no chunk starts at the empty key: remove it, which loses no row",
@@ -156,6 +161,17 @@ impl Mirror {
     }
 
     async fn update(&mut self, client: &RetryingClient, network: &str) -> anyhow::Result<()> {
+        let generation = match find_generation(client, self.state.generation).await? {
+            Ok(generation) => generation,
+            Err(gaps) => {
+                report_missing_intervals("mirror", &gaps);
+                self.report.complete = false;
+                return Ok(());
+            }
+        };
+        if std::mem::replace(&mut self.state.generation, generation) != generation {
+            self.state.chunks.protect_all();
+        }
         let comparisons: Vec<_> = stream::iter(self.state.chunks.list_digests())
             .map(async |(start, end, digest)| {
                 let Some(digest) = digest else { return anyhow::Ok((start, end, None)) };
@@ -201,7 +217,8 @@ impl Mirror {
             rows,
             |key, local, remote| merger.merge_row(key, local, remote, &mut self.report.changes),
         )?;
-        self.state.chunks.finish_merge(merger);
+        let merged = merger.finish();
+        self.state.chunks.finish_merge(&fetched, merged);
         Ok(())
     }
 

@@ -248,3 +248,32 @@ async fn root_key_of_another_network_signs_no_declaration() {
     assert_eq!(read_files(&directory).len(), files.len(), "a declaration is pending");
     output.assert_exit(1, "is not that of the network");
 }
+
+#[tokio::test]
+async fn mirror_keeps_its_rows_after_a_forced_initialization() {
+    let cluster = Cluster::start(14, "").await;
+    write_records(&cluster.create_client(0), &generate_records("a", 3, 100)).await;
+    let run_mirror = async |cluster: &Cluster| {
+        let output = cluster.run_dorado("mirror copy --timeout-ms 60000").await.assert_success();
+        let report: serde_json::Value = serde_json::from_str(&output).unwrap();
+        ["added_count", "removed_count", "kept_count"].map(|name| report[name].as_u64().unwrap())
+    };
+    assert_eq!(run_mirror(&cluster).await, [3, 0, 0]);
+
+    cluster.kill_peers(0..14).await;
+    (0..14).for_each(|index| fs::remove_dir_all(cluster.get_peer(index).data_dir).unwrap());
+    fs::remove_file(cluster.get_path("cluster/network/first-descriptor.json")).unwrap();
+    let start_peer = |index| {
+        let words = cluster.get_peer(index).command;
+        let mut command = std::process::Command::new(&words[0]);
+        command.args(&words[1..]);
+        cluster.spawn_command(command)
+    };
+    let _processes = Vec::from_iter((0..14).map(start_peer));
+    wait_for_success(&cluster, "network init --force").await;
+    let client = cluster.create_client(0).with_timeout(WAIT_TIMEOUT);
+    client.put("b", "new").await.unwrap();
+    assert_eq!(run_mirror(&cluster).await, [1, 0, 3]);
+    client.delete("b").await.unwrap();
+    assert_eq!(run_mirror(&cluster).await, [0, 1, 3]);
+}
