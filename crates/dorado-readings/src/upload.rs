@@ -1,11 +1,15 @@
 //! The form that a station sends in the Weather Underground or the Ecowitt protocol.
 
-use std::{borrow::Cow, collections::BTreeMap};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, HashSet},
+};
 
 use jiff::Timestamp;
 
 use crate::{
     Field, Label, MISSING_NUMBER, Reading, Value, is_missing_spelling,
+    query::find_common_name,
     time::{TimeError, TimeOptions},
     units::{SENDER_TYPE_NAMES, find_ambient_unit, find_protocol_unit, is_ambient_sender},
 };
@@ -56,6 +60,8 @@ const MIN_DISTINCTIVE_SECRET_BYTES: usize = 8;
 #[derive(Default)]
 pub struct UploadForm<'a> {
     parameters: Vec<(Cow<'a, str>, Cow<'a, str>)>,
+    /// They are no fields, but may still determine a unit or the treatment of the upload.
+    omitted_parameters: Vec<(Cow<'a, str>, Cow<'a, str>)>,
 }
 
 impl<'a> UploadForm<'a> {
@@ -65,28 +71,57 @@ impl<'a> UploadForm<'a> {
             .extend(form_urlencoded::parse(encoded.strip_prefix(b"?").unwrap_or(encoded)));
     }
 
-    /// Returns the names and values, in the order in which they were sent.
+    /// Returns the names and values in the order in which they were sent, except those with a secret.
     pub fn list_parameters(&self) -> impl Iterator<Item = (&str, &str)> {
-        self.parameters.iter().map(|(name, value)| (&**name, &**value))
+        // A passkey is valid in any letter case.
+        let secrets = SECRET_NAMES.iter().flat_map(|name| self.list_values(name));
+        let secrets = secrets.filter(|secret| secret.len() >= MIN_DISTINCTIVE_SECRET_BYTES);
+        let secrets: HashSet<_> = secrets.map(str::to_ascii_lowercase).collect();
+        let contains_secret = move |text: &str| {
+            let text = text.to_ascii_lowercase();
+            secrets.iter().any(|secret| text.contains(secret))
+        };
+        let parameters = self.parameters.iter().map(|(name, value)| (&**name, &**value));
+        parameters.filter(move |(name, value)| {
+            !(UploadForm::is_secret_name(name) || contains_secret(name) || contains_secret(value))
+        })
     }
 
-    /// Removes the fields with `names`, in any letter case. `indoor` is every indoor field.
+    /// Returns true if the value of the parameter `name` is the secret of a login.
+    pub fn is_secret_name(name: &str) -> bool {
+        SECRET_NAMES.iter().any(|other| other.eq_ignore_ascii_case(name.trim()))
+    }
+
+    /// Returns true if the parameter `name` is neither a secret nor a field, so that it cannot be omitted.
+    pub fn is_envelope_name(name: &str) -> bool {
+        ENVELOPE_NAMES.iter().any(|other| other.eq_ignore_ascii_case(name.trim()))
+    }
+
+    /// Removes the fields with `names`, in any letter case. A name is that of a parameter, or any that an answer
+    /// shows for its field, with or without a unit. `indoor` is every indoor field.
     pub fn remove_fields(&mut self, names: &[String]) {
-        self.parameters.retain(|(name, _)| {
-            let name = name.trim().to_ascii_lowercase();
-            let is_envelope = SECRET_NAMES
-                .iter()
-                .chain(&ENVELOPE_NAMES)
-                .any(|other| other.eq_ignore_ascii_case(&name));
-            let is_indoor = name.contains(INDOOR_GROUP)
-                || name.split('_').skip(1).any(|part| part == "in")
-                || INDOOR_NAMES.contains(&name.as_str());
-            let is_selected = |omitted: &String| {
-                omitted.eq_ignore_ascii_case(&name)
-                    || is_indoor && omitted.eq_ignore_ascii_case(INDOOR_GROUP)
+        if names.is_empty() {
+            return;
+        }
+        let names: HashSet<_> = names.iter().map(|name| normalize_name(name)).collect();
+        // `name_2` is a repetition of the parameter `name`.
+        let repeated_names: HashSet<_> = (names.iter().filter_map(|name| name.rsplit_once('_')))
+            .filter_map(|(name, suffix)| suffix.parse::<usize>().is_ok().then_some(name))
+            .collect();
+        let mut seen_names = HashSet::new();
+        let omitted_parameters = self.parameters.extract_if(.., |(sent_name, _)| {
+            let name = normalize_name(sent_name);
+            let is_repeated = !seen_names.insert(sent_name.trim().to_owned());
+            let is_selected = |name: &str| {
+                names.contains(name) || names.contains(INDOOR_GROUP) && is_indoor_name(name)
             };
-            is_envelope || !names.iter().any(is_selected)
+            is_field_name(sent_name)
+                && (is_selected(&name)
+                    || is_selected(&sent_name.trim().to_ascii_lowercase())
+                    || find_common_name(&name).is_some_and(|name| is_selected(&name))
+                    || is_repeated && repeated_names.contains(name.as_str()))
         });
+        self.omitted_parameters.extend(omitted_parameters);
     }
 
     /// Returns the first parameter with `name`, in any letter case, that is not empty.
@@ -95,7 +130,8 @@ impl<'a> UploadForm<'a> {
     }
 
     fn list_values(&self, name: &str) -> impl Iterator<Item = &str> {
-        (self.parameters.iter().filter(move |(other, _)| other.trim().eq_ignore_ascii_case(name)))
+        (self.parameters.iter().chain(&self.omitted_parameters))
+            .filter(move |(other, _)| other.trim().eq_ignore_ascii_case(name))
             .map(|(_, value)| value.trim())
             .filter(|value| !value.is_empty())
     }
@@ -119,26 +155,15 @@ impl<'a> UploadForm<'a> {
     /// Returns every field that has a value and contains no secret. If a name is repeated with
     /// another value, the later fields get the suffixes `_2`, `_3` and so on.
     pub fn create_reading(&self) -> Reading<'_> {
-        // A passkey is valid in any letter case.
-        let secrets =
-            SECRET_NAMES.map(|name| self.get_parameter(name).map(str::to_ascii_lowercase));
-        let contains_secret = |text: &str| {
-            (secrets.iter().flatten()).any(|secret| {
-                secret.len() >= MIN_DISTINCTIVE_SECRET_BYTES
-                    && text.to_ascii_lowercase().contains(secret)
-            })
-        };
         let mut fields = BTreeMap::new();
-        for (name, text) in &self.parameters {
+        for (name, text) in self.list_parameters() {
             let (name, text) = (name.trim(), text.trim());
-            let is_field = !(SECRET_NAMES.iter().chain(&ENVELOPE_NAMES))
-                .any(|other| other.eq_ignore_ascii_case(name));
             let unit = self.find_unit(name);
             let value = Value::from_text(text, is_measurement(name));
             let is_missing = is_missing_spelling(text)
                 || value.as_str() == MISSING_NUMBER
                 || !unit.is_empty() && IMPOSSIBLE_NUMBERS.contains(&value.as_str());
-            if !is_field || is_missing || contains_secret(name) || contains_secret(text) {
+            if !is_field_name(name) || is_missing {
                 continue;
             }
             let mut label = Label::new(name, unit);
@@ -177,6 +202,21 @@ impl<'a> UploadForm<'a> {
     pub fn get_parameter_count(&self) -> usize {
         self.parameters.len()
     }
+}
+
+fn is_field_name(name: &str) -> bool {
+    !UploadForm::is_secret_name(name) && !UploadForm::is_envelope_name(name)
+}
+
+/// Returns the name of the field with `label`, in lower case and with `_` between its words.
+fn normalize_name(label: &str) -> String {
+    Label::from_header(label).get_name().to_ascii_lowercase().replace([' ', '-'], "_")
+}
+
+fn is_indoor_name(name: &str) -> bool {
+    name.contains(INDOOR_GROUP)
+        || name.split('_').skip(1).any(|part| part == "in")
+        || INDOOR_NAMES.contains(&name)
 }
 
 fn is_measurement(name: &str) -> bool {

@@ -90,3 +90,29 @@ fn padded_measurement_without_a_unit_is_a_number() {
     let stored = parse_form("UV=05&co2=0420&lightning_num=01&code=007").create_reading().encode();
     assert_eq!(stored, br#"{"$v":1,"UV":5,"co2":420,"code":"007","lightning_num":1}"#);
 }
+
+#[test]
+fn field_is_omitted_by_each_name_that_an_answer_shows() {
+    for (name, parameters) in [
+        ("indoor_temperature", "tempinf=70&IndoorTempF=70"),
+        ("Indoor temperature (°C)", "tempinf=70"),
+        ("indoorhumidity[%]", "indoorhumidity=45"),
+        ("temperature_2[degC]", "temp2f=70"),
+        ("tempf_2", "tempf=70"),
+        ("_station", "station=home"),
+        ("indoor", "inTemp=70&inHumidity=45"),
+    ] {
+        let encoded = format!("tempf=41.5&{parameters}");
+        let mut form = parse_form(&encoded);
+        form.remove_fields(&[name.into()]);
+        assert_eq!(Vec::from_iter(form.list_parameters()), [("tempf", "41.5")], "{name}");
+        assert_eq!(form.create_reading().get_fields().len(), 1, "{name}");
+    }
+}
+
+#[test]
+fn omitted_field_still_determines_the_unit_of_another() {
+    let mut form = parse_form("stationtype=AMBWeatherPro&hourlyrainin=1");
+    form.remove_fields(&["stationtype".into()]);
+    assert_eq!(form.create_reading().encode(), br#"{"$v":1,"hourlyrainin[in/h]":1}"#);
+}

@@ -11,3 +11,5 @@ mod spelling;
 mod stored_forms;
 
 use dorado_readings::limits::MAX_COLUMN_COUNT;
+
+pub use formula::needs_apostrophe;

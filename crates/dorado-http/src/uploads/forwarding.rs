@@ -1,7 +1,7 @@
 //! Passes uploads on to the service that a console used before.
 //!
 //! It has a thread and a runtime of its own, so a hung name lookup takes no thread from the store. No
-//! upload waits for it. A URL may contain a secret, so only its host is logged.
+//! upload waits for it. A URL may contain a secret, so only its host is logged, and no part of a response.
 
 use std::{
     sync::{Arc, OnceLock},
@@ -19,6 +19,8 @@ use super::UploadStatistics;
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(20);
 const CONCURRENT_REQUEST_COUNT: usize = 32;
 const QUEUED_REQUEST_COUNT: usize = 256;
+/// The part of a response's body that is searched for a refusal.
+const MAX_RESPONSE_BYTES: usize = 4096;
 
 /// Returns the URL of `text`, if uploads can be forwarded to it. The error does not repeat `text`.
 pub fn parse_forward_url(text: &str) -> Result<Url, &'static str> {
@@ -33,6 +35,7 @@ struct ForwardedUpload {
 }
 
 /// Returns the request for `form`. A parameter of `url` replaces those of `form` with its name.
+/// The login's secret writes the station's keys, so [`UploadForm::list_parameters`] omits it.
 fn create_request(mut url: Url, method: &Method, form: &UploadForm) -> ForwardedUpload {
     let own_parameters: Vec<_> = url.query_pairs().into_owned().collect();
     let is_kept = |(name, _): &(&str, &str)| {
@@ -100,6 +103,8 @@ fn run_forwarder(
     let client = (reqwest::Client::builder().tls_backend_preconfigured(tls))
         .timeout(FORWARD_TIMEOUT)
         .redirect(Policy::none())
+        // A proxy in the environment would learn the secret in the URL.
+        .no_proxy()
         .user_agent(concat!("dorado/", env!("CARGO_PKG_VERSION")))
         .build()?;
     let send_upload = async |ForwardedUpload { url, body }| {
@@ -111,13 +116,39 @@ fn run_forwarder(
                 .body(body),
             None => client.get(url),
         };
-        statistics.record_forward(match request.send().await {
-            Ok(response) if response.status().is_success() => Ok(()),
-            Ok(response) => Err(format!("{host} answered {}", response.status())),
-            Err(error) => Err(format!("{host}: {:?}", error.without_url())),
-        });
+        let result = send_request(request).await;
+        statistics.record_forward(result.map_err(|cause| format!("{host}: {cause}")));
     };
     let uploads = futures::stream::poll_fn(|context| receiver.poll_recv(context));
     runtime.block_on(uploads.for_each_concurrent(CONCURRENT_REQUEST_COUNT, send_upload));
     Ok(())
+}
+
+/// Fails unless the service accepts the upload in `request`.
+async fn send_request(request: reqwest::RequestBuilder) -> Result<(), String> {
+    let describe_error = |error: reqwest::Error| format!("{:?}", error.without_url());
+    let mut response = request.send().await.map_err(describe_error)?;
+    let (status, mut body) = (response.status(), Vec::new());
+    if !status.is_success() {
+        return Err(format!("the service answered {status}"));
+    }
+    while body.len() < MAX_RESPONSE_BYTES
+        && let Some(chunk) = response.chunk().await.map_err(describe_error)?
+    {
+        body.extend(chunk);
+    }
+    match is_refusal(&body) {
+        true => Err(format!("the service answered {status} with a refusal; check the URL's login")),
+        false => Ok(()),
+    }
+}
+
+/// Weather Underground's protocol refuses in a line of text, and Ecowitt's in a JSON object.
+fn is_refusal(body: &[u8]) -> bool {
+    if let Ok(object) = serde_json::from_slice::<serde_json::Value>(body) {
+        return object.get("errcode").is_some_and(|code| *code != 0 && *code != "0");
+    }
+    let text = String::from_utf8_lossy(body).to_ascii_uppercase();
+    let mut lines = text.lines().map(str::trim_start);
+    lines.any(|line| line.starts_with("INVALID") || line.starts_with("ERROR"))
 }

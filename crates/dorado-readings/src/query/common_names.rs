@@ -31,7 +31,7 @@ const COMMON_NAMES: &[(&str, &[&str])] = &[
 
 /// Returns the common name of the field `name`. A sensor's number becomes a suffix, so that `temp2f`
 /// is `temperature_2`.
-pub(super) fn find_common_name(name: &str) -> Option<String> {
+pub(crate) fn find_common_name(name: &str) -> Option<String> {
     let name = name.to_ascii_lowercase();
     let (number, stem): (String, String) = name.chars().partition(char::is_ascii_digit);
     let (common_name, _) = COMMON_NAMES.iter().find(|(_, names)| names.contains(&stem.as_str()))?;

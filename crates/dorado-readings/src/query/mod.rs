@@ -7,6 +7,7 @@ mod conversion;
 mod period;
 mod projection;
 
+pub(crate) use self::common_names::find_common_name;
 pub use self::{
     aggregation::{Aggregation, Aggregator, BucketSize, Statistic},
     conversion::UnitSystem,

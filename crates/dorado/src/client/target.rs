@@ -4,7 +4,9 @@
 //! to one peer, once, so a write is never duplicated by the search.
 
 use std::{
-    env, fmt, fs,
+    env,
+    ffi::OsStr,
+    fmt, fs,
     net::SocketAddr,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
@@ -12,7 +14,10 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, ensure};
-use dorado_client::{ApiUrl, Client, ClusterFile, DEFAULT_TIMEOUT, MAX_TIMEOUT, PeerFile, Status};
+use clap::builder::TypedValueParser;
+use dorado_client::{
+    ApiUrl, Client, ClientError, ClusterFile, DEFAULT_TIMEOUT, MAX_TIMEOUT, PeerFile, Status,
+};
 use dorado_net::AccessCredential;
 use futures::{StreamExt, future::join_all, stream};
 
@@ -85,11 +90,8 @@ impl Target {
         let StationTokens(tokens) = &self.station_tokens;
         let client = match tokens.is_empty() || self.uses_default_cluster.get() == Some(&true) {
             true => client,
-            false => {
-                let clients = tokens.iter().map(|token| client.with_token(token));
-                (select_client(clients.collect()).await)
-                    .context("cannot use the credential of the station's login")?
-            }
+            false => (select_token(&client, tokens).await)
+                .context("cannot use the credential of the station's login")?,
         };
         Ok(client.with_timeout(self.get_timeout()))
     }
@@ -131,11 +133,31 @@ pub struct SinglePeerTarget {
     data_dir: Option<PathBuf>,
     /// Use the API at HOST:PORT or at an https:// URL, with the token in --token-file or
     /// DORADO_API_TOKEN. Of several, one that answers is used
-    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    #[arg(long, value_name = "URL", value_delimiter = ',', value_parser = ApiUrlParser)]
     api: Vec<ApiUrl>,
     /// File that contains the token for --api
     #[arg(long, value_name = "FILE", requires = "api")]
     token_file: Option<PathBuf>,
+}
+
+/// Unlike a parser of clap, it does not repeat an invalid value, which may contain a password or a token.
+#[derive(Clone)]
+struct ApiUrlParser;
+
+impl TypedValueParser for ApiUrlParser {
+    type Value = ApiUrl;
+
+    fn parse_ref(
+        &self,
+        _: &clap::Command,
+        _: Option<&clap::Arg>,
+        value: &OsStr,
+    ) -> Result<ApiUrl, clap::Error> {
+        value.to_string_lossy().parse().map_err(|cause| {
+            let message = format!("invalid value for '--api <URL>': {cause}\n");
+            clap::Error::raw(clap::error::ErrorKind::ValueValidation, message)
+        })
+    }
 }
 
 impl SinglePeerTarget {
@@ -254,6 +276,20 @@ async fn select_client(candidates: Vec<Client>) -> anyhow::Result<Client> {
         }
     }
     fallback
+}
+
+/// Returns `client` with the first of `tokens` that its peer does not refuse.
+async fn select_token(client: &Client, tokens: &[String]) -> anyhow::Result<Client> {
+    let mut refusal = anyhow!("the station has no credential");
+    for token in tokens {
+        match probe_peer(client.with_token(token)).await {
+            Err(error) if error.downcast_ref().and_then(ClientError::get_status) == Some(401) => {
+                refusal = error;
+            }
+            result => return Ok(result?.0),
+        }
+    }
+    Err(refusal)
 }
 
 /// Returns `client`, and the status of its peer.

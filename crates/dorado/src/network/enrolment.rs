@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, fs, path::PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use dorado_net::{AccessCredential, Scope, Subject};
+use dorado_tables::needs_apostrophe;
 use dorado_transport::Invitation;
 
 use super::{
@@ -83,9 +84,14 @@ pub fn parse_volunteers(text: &str) -> anyhow::Result<(Vec<String>, Vec<Voluntee
     bail!("expected a header with the columns `name` and `station`")
 }
 
-/// Returns `cell` in a form that no spreadsheet evaluates.
+/// Returns `cell` in a form that no spreadsheet evaluates. One that splits at semicolons or tabs ignores the
+/// quotes of a later column, so each part counts as a cell.
 fn escape_formula(cell: String) -> String {
-    if cell.starts_with(['=', '+', '-', '@']) { format!("'{cell}") } else { cell }
+    let escape_part = |part: &str| match needs_apostrophe(part.trim_start_matches(['"', ' '])) {
+        true => format!("'{part}"),
+        false => part.to_owned(),
+    };
+    cell.split_inclusive([';', '\t', '\r', '\n']).map(escape_part).collect()
 }
 
 /// Issues the codes, and shows them as CSV. An invalid row issues none.
@@ -124,7 +130,7 @@ pub async fn run_enrol(arguments: EnrolArguments) -> anyhow::Result<()> {
     }
     output.write_secret(String::from_utf8(writer.into_inner()?)?.trim_end())?;
     eprintln!("Enrolled {volunteer_count} volunteers. Send each code privately. Its owner runs");
-    eprintln!("  dorado node --invite CODE --uploads 0.0.0.0:8080");
+    eprintln!("  dorado node --invite CODE --uploads 0.0.0.0:7402");
     eprintln!("  dorado login add STATION");
     Ok(())
 }
@@ -138,13 +144,17 @@ pub fn split_enrolment_code(code: &str) -> anyhow::Result<(&str, Option<AccessCr
 }
 
 impl NetworkDirectory {
-    /// Saves the credential of an enrolment code. It writes nothing that is already there.
+    /// Saves the credential of an enrolment code, which its station's logins then use. It writes nothing if the
+    /// code is not new, so a later `login add --credential-file` stays in effect.
     pub fn save_enrolled_credential(&self, credential: &AccessCredential) -> anyhow::Result<()> {
         let (path, line) = (self.path.join(CREDENTIAL_NAME), credential.to_token() + "\n");
-        match fs::read_to_string(&path).is_ok_and(|saved| saved == line) {
-            true => Ok(()),
-            false => files::replace_file(&path, line.as_bytes()),
+        match self.read_enrolled_credential() {
+            Ok(Some(saved)) if saved.get_id() == credential.get_id() => return Ok(()),
+            Ok(_) => self.replace_login_credentials(credential)?,
+            // The unreadable file may have had this credential.
+            Err(_) => {}
         }
+        files::replace_file(&path, line.as_bytes())
     }
 
     /// Returns the credential of this peer's enrolment code, if it had one.
@@ -168,6 +178,18 @@ mod tests {
             let volunteers = parse_volunteers(text).unwrap().1;
             let pairs = Vec::from_iter(volunteers.iter().map(|row| (&*row.name, &*row.station)));
             assert_eq!(pairs, [("Hill, north", "0812"), ("Coast", "9")], "{text:?}");
+        }
+    }
+
+    #[test]
+    fn no_part_of_a_cell_is_a_formula() {
+        for (cell, expected) in [
+            ("Ann;=A3&A4;", "Ann;'=A3&A4;"),
+            ("Bob\t \"@A1\n+1", "Bob\t' \"@A1\n'+1"),
+            ("＝1", "'＝1"),
+            ("Hill; north-east", "Hill; north-east"),
+        ] {
+            assert_eq!(escape_formula(cell.into()), expected);
         }
     }
 

@@ -68,3 +68,48 @@ async fn enrolled_volunteer_joins_and_uploads_with_one_code_and_is_listed_by_nam
     })
     .await;
 }
+
+#[tokio::test]
+async fn replacement_of_an_enrolment_credential_stays_in_effect() {
+    let cluster = Cluster::start(14, "").await;
+    fs::write(cluster.get_path("volunteers.csv"), "name,station\nHill,8812\n").unwrap();
+    let start_volunteer = async || {
+        let table =
+            create_secret(&cluster, "enrol volunteers.csv --cluster cluster --rate 1B/day").await;
+        let flags = format!("--invite {}", table.rsplit(',').next().unwrap());
+        let (process, client) = cluster.start_node(20, &flags).await;
+        wait_for_peer_count(&client, 15).await;
+        process
+    };
+    let read_credential_id = async || {
+        let line = create_secret(&cluster, "login list --data-dir peer-20").await;
+        serde_json::from_str::<Value>(&line).unwrap()["credential"].as_str().unwrap().to_owned()
+    };
+    let add_login = async |flags: &str| {
+        create_secret(&cluster, &format!("login add 8812 --data-dir peer-20 {flags}")).await;
+        read_credential_id().await
+    };
+    let process = start_volunteer().await;
+    let enrolled_id = add_login("").await;
+    create_secret(&cluster, "credential --cluster cluster --station 8812 --output own").await;
+    let own_id = add_login("--credential-file own").await;
+    assert_eq!(add_login("").await, own_id);
+    for day in 1..=5 {
+        fs::write(cluster.get_path("a.csv"), format!("time,UV\n2020-01-0{day}T00:00:00Z,1\n"))
+            .unwrap();
+        cluster.run_dorado("import a.csv --station 8812 --data-dir peer-20").await.assert_success();
+    }
+
+    drop(process);
+    let _process = start_volunteer().await;
+    let new_id = read_credential_id().await;
+    assert!(new_id != own_id && new_id != enrolled_id);
+    let revoke = format!("revoke credential {new_id} --cluster cluster");
+    cluster.run_dorado(&revoke).await.assert_success();
+    wait_until("the peer knows the revocation", async || {
+        ensure!(create_secret(&cluster, "login list --data-dir peer-20").await.contains("true"));
+        Ok(())
+    })
+    .await;
+    cluster.run_dorado("login add 8812 --data-dir peer-20").await.assert_exit(1, "is revoked");
+}
