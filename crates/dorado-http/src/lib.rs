@@ -46,7 +46,7 @@ pub use crate::{
     tls::TlsCertificate,
     uploads::{
         SpoolOptions, UploadStatistics, count_spooled_uploads, count_undecided_uploads,
-        get_undecided_path, parse_forward_url, serve_uploads,
+        get_undecided_path, list_unreadable_spools, parse_forward_url, serve_uploads,
     },
 };
 use crate::{

@@ -4,7 +4,7 @@
 //! client can tell a complete handoff from a crash, and no route stops a peer that has data.
 
 use std::{
-    fs, io,
+    io,
     path::{Path, PathBuf},
 };
 
@@ -17,7 +17,9 @@ use crate::{
     error::{ApiError, ErrorCode},
     request::{ApiRequest, ApiResult},
     server::FinalResponse,
-    uploads::{count_spooled_uploads, count_undecided_uploads, get_undecided_path},
+    uploads::{
+        count_spooled_uploads, count_undecided_uploads, get_undecided_path, list_unreadable_spools,
+    },
 };
 
 /// Returns the refusal of a leave while the spool at `path`, or a file beside it, has the only copy of uploads.
@@ -30,15 +32,12 @@ fn find_upload_refusal(path: &Path) -> io::Result<Option<ApiError>> {
             get_undecided_path(path).display()
         ))));
     }
-    for entry in path.parent().map(fs::read_dir).transpose()?.into_iter().flatten() {
-        let other = entry?.path();
-        let extension = other.extension().unwrap_or_default().to_string_lossy();
-        if other.file_stem() == path.file_stem() && extension.starts_with("unreadable-") {
-            return Ok(Some(ErrorCode::Rejected.with_message(format!(
-                "the unreadable spool {} may have the only copy of uploads: move it elsewhere",
-                other.display()
-            ))));
-        }
+    if let Some(other) = list_unreadable_spools(path)?.first() {
+        return Ok(Some(ErrorCode::Rejected.with_message(format!(
+            "the spool {} was unreadable, and may have the only copy of uploads: wait until the \
+             peer, with --uploads, has stored them and removed it, or move it elsewhere",
+            other.display()
+        ))));
     }
     let upload_count = count_spooled_uploads(path)?;
     Ok((upload_count > 0).then(|| {

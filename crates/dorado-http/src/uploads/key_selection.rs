@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::writer::UploadError;
 
 /// The lowest counter of any version.
-const MIN_COUNTER: u64 = 1;
+pub const MIN_COUNTER: u64 = 1;
 
 /// A write that may have been proposed, and so may have taken effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +72,11 @@ fn format_tombstone(base: &WriteBase) -> Option<String> {
     base.entry.filter(|entry| entry.is_tombstone).map(|entry| entry.version.to_string())
 }
 
+/// Returns the hash of the value of a key with `base`, if it has one.
+pub fn get_value_hash(base: &WriteBase) -> Option<ValueHash> {
+    base.entry.filter(|entry| !entry.is_tombstone).map(|entry| entry.value_hash)
+}
+
 /// Returns the index of the key to write, among those with `bases`.
 pub fn select_key_index(
     bases: &[WriteBase],
@@ -79,16 +84,16 @@ pub fn select_key_index(
     history: &UploadHistory,
 ) -> Result<usize, UploadError> {
     let last_attempt = history.last_attempt.as_ref();
+    let get_hash = |index: usize| get_value_hash(&bases[index]);
+    // Beside a copy of the reading, a tombstone may be that of a duplicate.
     if let Some(attempt) = last_attempt
+        && !(0..bases.len()).any(|index| get_hash(index) == Some(value_hash))
         && let Some(tombstone) = bases.get(attempt.key_index).and_then(format_tombstone)
         && Some(tombstone) != attempt.tombstone
     {
         // The attempt may have lost to another upload, which was deleted instead.
         return Err(UploadError::Undecided(attempt.key_index));
     }
-    let get_hash = |index: usize| {
-        bases[index].entry.filter(|entry| !entry.is_tombstone).map(|entry| entry.value_hash)
-    };
     // A delete may have freed an earlier key than the one that has this reading, or at which
     // `last_attempt` can still take effect.
     let attempted_index = last_attempt.map(|attempt| attempt.key_index);

@@ -12,6 +12,7 @@ mod spool_file;
 mod spool_state;
 mod statistics;
 mod undecided;
+mod unreadable;
 mod writer;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
@@ -37,6 +38,7 @@ pub use self::{
     spool::{SpoolOptions, count_spooled_uploads},
     statistics::UploadStatistics,
     undecided::{count_undecided_uploads, get_undecided_path},
+    unreadable::list_unreadable_spools,
 };
 use self::{
     spool::{CONSOLE_RETRY_PERIOD, Spool},
@@ -115,7 +117,7 @@ pub async fn serve_uploads(
     };
     let limits = ServerLimits { reserved_descriptor_count, ..LIMITS };
     let server = serve_connections(listener, limits, None, router, Router::new().fallback(refuse));
-    tokio::join!(server, spool.run_replay(), spool.run_expiry());
+    tokio::join!(server, spool.run_replay(), spool.run_expiry(), spool.replay_unreadable_files());
 }
 
 enum Refusal {
@@ -156,9 +158,7 @@ impl From<UploadError> for Refusal {
             UploadError::Request(RequestError::Forbidden(_)) => {
                 Refusal::Unauthorized(error.to_string())
             }
-            UploadError::Request(RequestError::Rejected(_)) | UploadError::Undecided(_) => {
-                Refusal::Invalid(StatusCode::CONFLICT, error.to_string())
-            }
+            error if error.is_final() => Refusal::Invalid(StatusCode::CONFLICT, error.to_string()),
             error => Refusal::Unavailable(error.to_string()),
         }
     }
@@ -273,8 +273,10 @@ impl Uploads {
         };
         let cause = match result {
             Ok(Ok(())) => {
-                self.spool.confirm_entry(&entry);
-                return Ok(());
+                return self.spool.confirm_entry(&entry).await.map_err(|error| {
+                    let cause = "the reading is stored, but the spool cannot record this reply";
+                    Refusal::Unavailable(format!("{cause}: {error}"))
+                });
             }
             Ok(Err(error)) if error.is_final() => return Err(error.into()),
             Ok(Err(error)) => error.to_string(),

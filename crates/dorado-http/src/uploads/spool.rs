@@ -3,16 +3,19 @@
 //! An attempt is on disk before it is sent, and an acknowledgement before the console learns of it.
 //! So the replay after a crash undoes no delete: it discards the upload, or sets it aside if in doubt. If the
 //! disk fails, the uploads that the file may contain wait for it, and later ones are written from memory.
+//! A file that cannot be read is never replaced. It is renamed, and is a spool of its own once it is readable.
 
 use std::{
     collections::BTreeMap,
     io,
     path::{Path, PathBuf},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
-use dorado_client::Timestamp;
 use dorado_node::{Node, RequestError};
 use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
@@ -25,8 +28,9 @@ use super::{
     key_selection::{Attempt, UploadHistory},
     spool_file::{Record, append_records, read_records, replace_records},
     spool_state::{FileUpdate, SpoolEntry, SpoolState},
-    undecided::append_undecided_upload,
-    writer::{Upload, UploadError, write_upload},
+    undecided::UndecidedFile,
+    unreadable::{list_unreadable_spools, rename_unreadable_spool},
+    writer::{Upload, UploadError, list_free_offsets, write_upload},
 };
 
 /// A console that sends no time repeats a refused upload within this time after its first attempt.
@@ -39,6 +43,9 @@ const REPLAY_INTERVAL: Duration = Duration::from_secs(2);
 const REPLAY_STRIDE: f64 = 0.618_033_988_75;
 /// The longest wait for the disk, so that a hung disk stops no upload.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The longest interval between two reads of an unreadable file.
+const MAX_READ_INTERVAL: Duration = Duration::from_secs(300);
 
 /// Where uploads wait for their acknowledgement.
 #[derive(Clone, Debug)]
@@ -57,28 +64,61 @@ pub fn count_spooled_uploads(path: &Path) -> io::Result<usize> {
 pub struct Spool {
     node: Node,
     state: Mutex<SpoolState>,
-    /// Locked during each update of the file.
-    path: Arc<tokio::sync::Mutex<PathBuf>>,
+    options: SpoolOptions,
+    /// True while the file at the spool's path is one that could not be read.
+    needs_rename: AtomicBool,
+    /// Locked during each update of a file. All spools of a directory share it.
+    undecided_file: Arc<tokio::sync::Mutex<UndecidedFile>>,
 }
 
 impl Spool {
-    /// Loads the uploads of an earlier process. An unreadable file is kept under another name.
-    pub async fn open(
-        node: Node,
-        SpoolOptions { path, max_disk_bytes }: SpoolOptions,
-    ) -> Arc<Spool> {
-        let load_spool = move || {
-            let records = read_records(&path).unwrap_or_else(|error| {
-                let extension = format!("unreadable-{}", Timestamp::now().as_second());
-                let new_path = path.with_extension(extension);
-                let result = std::fs::rename(&path, &new_path);
-                tracing::error!(%error, ?result, "renaming the spool to {}", new_path.display());
-                Vec::new()
-            });
-            let state = SpoolState::new(records, max_disk_bytes).into();
-            Arc::new(Spool { node, state, path: Arc::new(path.into()) })
-        };
-        spawn_blocking(load_spool).await.expect("loading does not panic")
+    /// Loads the uploads of an earlier process. See also [`Spool::replay_unreadable_files`].
+    pub async fn open(node: Node, options: SpoolOptions) -> Arc<Spool> {
+        let path = options.path.clone();
+        let records = spawn_blocking(move || read_records(&path).or_else(|_| read_records(&path)));
+        let records = records.await.expect("reading does not panic").inspect_err(|error| {
+            tracing::error!(%error, "cannot read {}; starting a new spool", options.path.display());
+        });
+        Arc::new(Spool {
+            node,
+            needs_rename: records.is_err().into(),
+            state: SpoolState::new(records.unwrap_or_default(), options.max_disk_bytes).into(),
+            undecided_file: Arc::new(UndecidedFile::new(&options.path).into()),
+            options,
+        })
+    }
+
+    /// Stores the uploads of each file that a start could not read, as soon as it is readable.
+    pub async fn replay_unreadable_files(&self) {
+        // The next flush renames the file.
+        while self.needs_rename.load(Relaxed) {
+            sleep(REPLAY_INTERVAL).await;
+        }
+        let paths = retry_file_operation(&self.options.path, list_unreadable_spools).await;
+        join_all(paths.into_iter().map(|path| self.replay_unreadable_file(path))).await;
+    }
+
+    /// The file records its own attempts, so no crash leaves an upload in two spools.
+    async fn replay_unreadable_file(&self, path: PathBuf) {
+        let records = retry_file_operation(&path, read_records).await;
+        let spool = Arc::new(Spool {
+            node: self.node.clone(),
+            state: SpoolState::new(records, self.options.max_disk_bytes).into(),
+            options: SpoolOptions { path, ..self.options },
+            needs_rename: false.into(),
+            undecided_file: self.undecided_file.clone(),
+        });
+        for pass_index in 0.. {
+            let _ = spool.run_replay_pass(pass_index).await;
+            // A flush that timed out may still create the file, and this one follows it.
+            let is_empty = spool.state.lock().list_entries(false).next().is_none();
+            if is_empty && spool.flush_records().await.is_ok() {
+                break;
+            }
+            sleep(REPLAY_INTERVAL).await;
+        }
+        retry_file_operation(&spool.options.path, |path| std::fs::remove_file(path)).await;
+        tracing::info!("replayed and removed {}", spool.options.path.display());
     }
 
     /// Returns the entry of `upload`, and whether it is durable. See [`SpoolState::add_upload`].
@@ -99,9 +139,22 @@ impl Spool {
         (entry, self.flush_records().await)
     }
 
-    /// Removes `entry`, whose console is told `success`. An equal upload is then a new one.
-    pub fn confirm_entry(&self, entry: &SpoolEntry) {
+    /// Removes the acknowledged `entry` before its console is told `success`. An equal upload is then a new
+    /// one, also after a restart. Fails, and keeps the entry for the console's retry, if the next process could
+    /// take a later reading for that retry.
+    pub async fn confirm_entry(self: &Arc<Self>, entry: &SpoolEntry) -> io::Result<()> {
+        let is_in_file = || self.state.lock().may_file_contain_entry(entry.id);
+        let was_in_file = is_in_file() && self.state.lock().contains_entry(entry.id);
         self.state.lock().apply_record(Record::Removed { id: entry.id });
+        match self.flush_records().await {
+            Err(error) if entry.upload.is_arrival_time && was_in_file && is_in_file() => {
+                self.state.lock().restore_acknowledged_entry(entry);
+                return Err(error);
+            }
+            Err(error) => tracing::warn!(%error, "cannot write the upload spool"),
+            Ok(()) => {}
+        }
+        Ok(())
     }
 
     /// Writes `entry` after the earlier entries with its station and time, so that their keys are in
@@ -149,8 +202,7 @@ impl Spool {
             match (&result, set_aside_offset_ms) {
                 (Ok(()), _) => spool.save_record(Record::Acknowledged { id }).await,
                 (Err(error), Some(offset_ms)) => {
-                    (spool.set_aside_upload(upload.clone(), offset_ms).await)
-                        .map_err(|error| UploadError::Unrecorded(error.to_string()))?;
+                    spool.set_aside_upload(upload.clone(), offset_ms).await?;
                     tracing::warn!(%error, upload.station, upload.unix_time_ms, "set an upload aside");
                     spool.save_record(Record::Removed { id }).await;
                 }
@@ -190,9 +242,20 @@ impl Spool {
         Ok(())
     }
 
-    async fn set_aside_upload(&self, upload: Arc<Upload>, offset_ms: usize) -> io::Result<()> {
-        let path = timeout(FLUSH_TIMEOUT, self.path.clone().lock_owned()).await?;
-        spawn_blocking(move || append_undecided_upload(&path, &upload, offset_ms)).await?
+    /// Gives the row a time that no other reading has, so that an import replaces none. Prefers `offset_ms`.
+    async fn set_aside_upload(
+        &self,
+        upload: Arc<Upload>,
+        offset_ms: usize,
+    ) -> Result<(), UploadError> {
+        let append_row = async {
+            let offsets_ms = list_free_offsets(&self.node, &upload, offset_ms)
+                .await
+                .map_err(io::Error::other)?;
+            let mut file = timeout(FLUSH_TIMEOUT, self.undecided_file.clone().lock_owned()).await?;
+            spawn_blocking(move || file.append_upload(&upload, offsets_ms)).await?
+        };
+        append_row.await.map_err(|error| UploadError::Unrecorded(error.to_string()))
     }
 
     async fn save_record(self: &Arc<Self>, record: Record) {
@@ -209,12 +272,17 @@ impl Spool {
     /// Makes every earlier change durable. Concurrent callers share a sync.
     async fn flush_records(self: &Arc<Self>) -> io::Result<()> {
         let update_file = async {
-            let (spool, path) = (self.clone(), self.path.clone().lock_owned().await);
+            let (spool, guard) = (self.clone(), self.undecided_file.clone().lock_owned().await);
             let write_update = move || {
+                let (_guard, path) = (guard, &spool.options.path);
+                if spool.needs_rename.load(Relaxed) {
+                    rename_unreadable_spool(path)?;
+                    spool.needs_rename.store(false, Relaxed);
+                }
                 let Some(update) = spool.state.lock().take_update() else { return Ok(()) };
                 let result = match &update {
-                    FileUpdate::Append(records) => append_records(&path, records),
-                    FileUpdate::Replace(records) => replace_records(&path, records),
+                    FileUpdate::Append(records) => append_records(path, records),
+                    FileUpdate::Replace(records) => replace_records(path, records),
                 };
                 result.inspect_err(|_| spool.state.lock().handle_failed_update(&update))
             };
@@ -227,15 +295,7 @@ impl Spool {
     pub async fn run_replay(self: &Arc<Self>) {
         let mut was_refused = false;
         for pass_index in 0.. {
-            let mut queues: BTreeMap<String, Vec<SpoolEntry>> = BTreeMap::new();
-            for entry in self.state.lock().list_entries(false) {
-                queues.entry(entry.upload.station.clone()).or_default().push(entry.clone());
-            }
-            let replay_queue = |entries| self.replay_entries(entries, pass_index);
-            let replays = stream::iter(queues.into_values()).map(replay_queue);
-            let results: Vec<_> =
-                replays.buffer_unordered(CONCURRENT_STATION_COUNT).collect().await;
-            let error = results.into_iter().find_map(Result::err);
+            let error = self.run_replay_pass(pass_index).await.err();
             match (&error, was_refused) {
                 (Some(error), false) => tracing::warn!(%error, "keeping uploads in the spool"),
                 (None, true) => tracing::info!("spooled uploads are being stored again"),
@@ -245,6 +305,18 @@ impl Spool {
             self.flush_or_warn().await;
             sleep(REPLAY_INTERVAL).await;
         }
+    }
+
+    /// Retries the uploads of each station, and returns an error that has stopped one of them.
+    async fn run_replay_pass(self: &Arc<Self>, pass_index: usize) -> Result<(), UploadError> {
+        let mut queues: BTreeMap<String, Vec<SpoolEntry>> = BTreeMap::new();
+        for entry in self.state.lock().list_entries(false) {
+            queues.entry(entry.upload.station.clone()).or_default().push(entry.clone());
+        }
+        let replay_queue = |entries| self.replay_entries(entries, pass_index);
+        let replays = stream::iter(queues.into_values()).map(replay_queue);
+        let results: Vec<_> = replays.buffer_unordered(CONCURRENT_STATION_COUNT).collect().await;
+        results.into_iter().collect()
     }
 
     /// Writes one entry, and then the others for as long as some finish. Each pass starts at another
@@ -274,5 +346,23 @@ impl Spool {
             sleep(CONSOLE_RETRY_PERIOD).await;
             ids.into_iter().for_each(|id| self.state.lock().apply_record(Record::Removed { id }));
         }
+    }
+}
+
+/// Calls `operation` with `path` at growing intervals, until it succeeds.
+async fn retry_file_operation<T: Send + 'static>(
+    path: &Path,
+    operation: fn(&Path) -> io::Result<T>,
+) -> T {
+    let mut interval = REPLAY_INTERVAL;
+    loop {
+        let owned_path = path.to_owned();
+        let result = spawn_blocking(move || operation(&owned_path)).await;
+        match result.unwrap_or_else(|error| Err(error.into())) {
+            Ok(output) => return output,
+            Err(error) => tracing::warn!(%error, "cannot replay {} yet", path.display()),
+        }
+        sleep(interval).await;
+        interval = MAX_READ_INTERVAL.min(2 * interval);
     }
 }

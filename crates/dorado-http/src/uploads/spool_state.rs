@@ -55,9 +55,15 @@ impl SpoolEntry {
         }
     }
 
-    fn list_records(&self) -> impl Iterator<Item = Record> {
+    /// Without `is_retryable`, the records fix the upload's time. The later upload that has ended the retries may
+    /// have no record any more.
+    fn list_records(&self, is_retryable: bool) -> impl Iterator<Item = Record> {
+        let upload = match self.upload.is_arrival_time && !is_retryable {
+            true => Arc::new(Upload { is_arrival_time: false, ..(*self.upload).clone() }),
+            false => self.upload.clone(),
+        };
         let id = self.id;
-        [Record::Added { id, upload: self.upload.clone(), restore_rank: self.restore_rank }]
+        [Record::Added { id, upload, restore_rank: self.restore_rank }]
             .into_iter()
             .chain(self.last_attempt.clone().map(|attempt| Record::Attempted { id, attempt }))
             .chain(self.is_acknowledged.then_some(Record::Acknowledged { id }))
@@ -137,6 +143,10 @@ impl SpoolState {
         let entry = SpoolEntry::new(self.next_id, upload.clone(), restore_rank);
         self.next_id += 1;
         if self.reserved_bytes + entry.reserved_bytes > self.max_reserved_bytes {
+            // No record shows that the earlier upload's retries have ended.
+            if self.ids.remove(&RetryKey::new(&upload)).is_some() {
+                self.unwritten_records = None;
+            }
             return entry;
         }
         self.apply_record(Record::Added { id: entry.id, upload, restore_rank });
@@ -164,7 +174,8 @@ impl SpoolState {
             Record::FormatVersion(_) => return Some(false),
             Record::Added { id, upload, restore_rank } => {
                 self.next_id = self.next_id.max(id + 1);
-                self.ids.insert(RetryKey::new(&upload), id);
+                let last_id = self.ids.entry(RetryKey::new(&upload)).or_insert(id);
+                *last_id = id.max(*last_id);
                 self.pending_times.insert((upload.unix_time_ms, id));
                 let entry = SpoolEntry::new(id, upload, restore_rank);
                 self.reserved_bytes += entry.reserved_bytes;
@@ -203,9 +214,25 @@ impl SpoolState {
         }
     }
 
+    /// Undoes the removal of `entry`, which is acknowledged. The next update replaces the file.
+    pub fn restore_acknowledged_entry(&mut self, entry: &SpoolEntry) {
+        let (id, upload, restore_rank) = (entry.id, entry.upload.clone(), entry.restore_rank);
+        self.unwritten_records = None;
+        if !self.contains_entry(id) {
+            self.apply_record(Record::Added { id, upload, restore_rank });
+            self.apply_record(Record::Acknowledged { id });
+        }
+    }
+
+    /// Returns true if an update may have added the entry to the file.
+    pub fn may_file_contain_entry(&self, id: u64) -> bool {
+        id < self.file_end_id
+    }
+
     /// Returns true if the file may have the entry, but not its last attempt.
     pub fn may_file_lack_attempt(&self, id: u64) -> bool {
-        id < self.file_end_id && self.entries.get(&id).is_some_and(|entry| !entry.is_attempt_saved)
+        self.may_file_contain_entry(id)
+            && self.entries.get(&id).is_some_and(|entry| !entry.is_attempt_saved)
     }
 
     pub fn mark_attempt_saved(&mut self, id: u64) {
@@ -219,7 +246,9 @@ impl SpoolState {
             return (!records.is_empty()).then_some(FileUpdate::Append(records));
         }
         let mut contents = encode_record(&Record::FormatVersion(FORMAT_VERSION));
-        let records = self.entries.values().flat_map(SpoolEntry::list_records);
+        let records = self.entries.values().flat_map(|entry| {
+            entry.list_records(self.ids.get(&RetryKey::new(&entry.upload)) == Some(&entry.id))
+        });
         contents.extend(records.map(|record| encode_record(&record)));
         self.file_bytes = contents.len();
         Some(FileUpdate::Replace(contents))
@@ -265,6 +294,25 @@ mod tests {
         assert_eq!(ids, [0, 0, 1, 2, 3]);
         state.apply_record(Record::Removed { id: 3 });
         assert_eq!(add_upload(state, 34, true, "a"), 4);
+    }
+
+    #[test]
+    fn later_upload_ends_the_retries_although_the_file_has_no_record_of_it() {
+        // The second value does not fit in the spool.
+        for later_value in ["b".into(), "b".repeat(2000)] {
+            let state = &mut SpoolState::new(Vec::new(), 6000);
+            add_upload(state, 0, true, "a");
+            let id = add_upload(state, 10, true, &later_value);
+            state.apply_record(Record::Removed { id });
+            let Some(FileUpdate::Replace(contents)) = state.take_update() else {
+                panic!("no file")
+            };
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&file, contents).unwrap();
+            let records = super::super::spool_file::read_records(file.path()).unwrap();
+            assert_ne!(add_upload(&mut SpoolState::new(records, 6000), 20, true, "a"), 0);
+            assert_ne!(add_upload(state, 20, true, "a"), 0);
+        }
     }
 
     #[test]

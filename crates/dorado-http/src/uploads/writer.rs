@@ -3,12 +3,12 @@
 use bytes::Bytes;
 use dorado_client::{DEFAULT_TIMEOUT, Timestamp};
 use dorado_core::{Key, ValueHash, reading_key::MAX_READINGS_PER_TIME, register::get_base};
-use dorado_node::{Condition, Node, RequestError, Write, WriteRequest};
+use dorado_node::{Condition, Node, RequestError, Write, WriteBase, WriteRequest};
 use dorado_readings::create_reading_key;
 use futures::{FutureExt, future::join};
 use serde::{Deserialize, Serialize};
 
-use super::key_selection::{Attempt, UploadHistory, select_key_index};
+use super::key_selection::{Attempt, MIN_COUNTER, UploadHistory, get_value_hash, select_key_index};
 
 /// An upload, whose time was fixed when it arrived. It has no `Debug`, as `token` is secret.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,6 +20,17 @@ pub struct Upload {
     pub is_arrival_time: bool,
     /// The stored form of the reading.
     pub value: String,
+}
+
+impl Upload {
+    /// Returns the keys at which it may be stored.
+    fn list_keys(&self) -> Vec<Key> {
+        let create_key = |offset_ms| {
+            let time = Timestamp::from_millisecond(self.unix_time_ms + offset_ms).ok()?;
+            create_reading_key(&self.station, time).ok().map(Key::from)
+        };
+        (0..MAX_READINGS_PER_TIME).map_while(create_key).collect()
+    }
 }
 
 /// Why an upload is not acknowledged.
@@ -66,11 +77,7 @@ pub async fn write_upload<F: Future<Output = Result<(), UploadError>>>(
     record_attempt: impl Fn(Attempt) -> F,
 ) -> Result<(), UploadError> {
     let node = node.authorize(&upload.token).map_err(RequestError::from)?;
-    let create_key = |offset_ms| {
-        let time = Timestamp::from_millisecond(upload.unix_time_ms + offset_ms).ok()?;
-        create_reading_key(&upload.station, time).ok().map(Key::from)
-    };
-    let keys: Vec<_> = (0..MAX_READINGS_PER_TIME).map_while(create_key).collect();
+    let keys = upload.list_keys();
     let value = Bytes::from(upload.value.clone());
     let value_hash = ValueHash::from_value(&value);
     let is_new = history.last_attempt.is_none() && !history.is_restored;
@@ -89,12 +96,10 @@ pub async fn write_upload<F: Future<Output = Result<(), UploadError>>>(
             // An earlier attempt may take effect, and be deleted, between the read and the write.
             false => {
                 let (key_index, base) = selection.clone().await?;
-                let version = match base.entry.is_some_and(|entry| !entry.is_tombstone) {
-                    // With the base of an unwritten key, the write confirms the value and keeps its version.
-                    true => get_base(None, &Default::default()),
-                    false => base.version,
-                };
-                (key_index, Condition::HasBase(version))
+                match get_value_hash(&base) {
+                    Some(_) => (key_index, create_confirming_condition()),
+                    None => (key_index, Condition::HasBase(base.version)),
+                }
             }
         };
         let mut record_result = Ok(());
@@ -112,11 +117,71 @@ pub async fn write_upload<F: Future<Output = Result<(), UploadError>>>(
         let write = Write { key: keys[key_index].clone(), value: Some(value.clone()) };
         let write = node.write_upload(WriteRequest { write, condition }, approve, DEFAULT_TIMEOUT);
         let (selected, result) = join(selection.clone(), write).await;
-        selected.and(record_result)?;
-        match result {
-            Err(RequestError::ConditionFailed { .. }) => {}
-            result => return Ok(result.map(drop)?),
+        let (_, base) = selected?;
+        record_result?;
+        let Some(receipt) = ignore_failed_condition(result)? else { continue };
+        // Two peers choose different keys only if the lower one has had another value.
+        let may_have_duplicate = (key_index > 0 || receipt.version.counter > MIN_COUNTER)
+            && !upload.is_arrival_time
+            && (get_value_hash(&base).is_none() || !is_new);
+        if may_have_duplicate {
+            remove_duplicates(&node, &keys, &value).await?;
         }
+        return Ok(());
     }
     Err(RequestError::Unavailable("write refused: its keys have competing writes".into()).into())
+}
+
+/// With the base of an unwritten key, a write confirms the key's equal value and keeps its version.
+fn create_confirming_condition() -> Condition {
+    Condition::HasBase(get_base(None, &Default::default()))
+}
+
+fn ignore_failed_condition<T>(result: Result<T, RequestError>) -> Result<Option<T>, RequestError> {
+    match result {
+        Err(RequestError::ConditionFailed { .. }) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Deletes the uploads of `value` at `keys` that follow its first copy.
+///
+/// No condition spans two keys. So a delete between the reads of two peers with one upload makes them write at
+/// different keys. Each reads again after its write, and the later one sees both copies.
+async fn remove_duplicates(node: &Node, keys: &[Key], value: &Bytes) -> Result<(), RequestError> {
+    let bases = node.read_bases(keys, DEFAULT_TIMEOUT).await?;
+    let value_hash = Some(ValueHash::from_value(value));
+    let mut copies = keys.iter().zip(bases).filter(|(_, base)| get_value_hash(base) == value_hash);
+    let Some((first_key, _)) = copies.next() else { return Ok(()) };
+    for (key, base) in copies.filter(|(_, base)| base.entry.is_some_and(|entry| entry.is_upload()))
+    {
+        // The first copy may be unacknowledged, and have too few fragments.
+        let write = Write { key: first_key.clone(), value: Some(value.clone()) };
+        let request = WriteRequest { write, condition: create_confirming_condition() };
+        let result = node.write_upload(request, async |_| true, DEFAULT_TIMEOUT).await;
+        if ignore_failed_condition(result)?.is_none() {
+            break;
+        }
+        let write = Write { key: key.clone(), value: None };
+        let request = WriteRequest { write, condition: Condition::HasVersion(base.version) };
+        ignore_failed_condition(node.write(request, DEFAULT_TIMEOUT).await)?;
+    }
+    Ok(())
+}
+
+/// Returns the milliseconds after the time of `upload` at which the network has no other reading. A key with
+/// its value is first, and then `preferred_offset_ms`. Those after the upload's own keys are last, and unchecked.
+pub async fn list_free_offsets(
+    node: &Node,
+    upload: &Upload,
+    preferred_offset_ms: usize,
+) -> Result<impl Iterator<Item = usize> + use<>, RequestError> {
+    let bases = node.read_bases(&upload.list_keys(), DEFAULT_TIMEOUT).await?;
+    let value_hash = ValueHash::from_value(upload.value.as_bytes());
+    let is_free = |base: &WriteBase| get_value_hash(base).is_none_or(|hash| hash == value_hash);
+    let mut offsets_ms = Vec::from_iter((0..bases.len()).filter(|index| is_free(&bases[*index])));
+    offsets_ms.sort_by_key(|index| {
+        (get_value_hash(&bases[*index]).is_none(), *index != preferred_offset_ms)
+    });
+    Ok(offsets_ms.into_iter().chain(bases.len()..))
 }

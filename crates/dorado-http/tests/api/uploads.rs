@@ -1,5 +1,7 @@
 //! Station uploads.
 
+use std::time::Duration;
+
 use dorado_client::{Client, ScanParameters, Timestamp};
 use dorado_http::{
     SpoolOptions, count_spooled_uploads, count_undecided_uploads, get_undecided_path,
@@ -474,4 +476,121 @@ async fn hourly_rain_is_a_rate_only_from_an_ambient_console() {
         let record = fixture.list_records().await.pop().unwrap();
         assert!(record.contains(expected), "{record}");
     }
+}
+
+const UNTIMED_UPDATE: &str = "GET /?ID=8812&PASSWORD=correct%20horse&dateutc=now&UV=1";
+
+#[tokio::test]
+async fn upload_after_a_restart_is_no_retry_of_one_that_got_200() {
+    let fixture = Fixture::start().await;
+    let get_path = |name: &str| fixture.directory.path().join(name);
+    fixture.assert_reply(UNTIMED_UPDATE, "", 200, "success").await;
+    std::fs::copy(get_path("spool-0"), get_path("spool-2")).unwrap();
+    let console = start_listener(&fixture.cluster, &fixture.directory, 2).await;
+    // An equal reading within the keys of one time would be the same upload.
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    assert_eq!(send_request(&console, UNTIMED_UPDATE, "").await.status, 200);
+    assert_eq!(fixture.list_records().await.len(), 2);
+}
+
+#[tokio::test]
+async fn upload_gets_no_200_while_the_spool_would_take_the_next_for_its_retry() {
+    let fixture = Fixture::start().await;
+    let get_path = |name: &str| fixture.directory.path().join(name);
+    fixture.assert_reply(UNTIMED_UPDATE, "", 200, "success").await;
+    let contents = std::fs::read_to_string(get_path("spool-0")).unwrap();
+    // The format version, the upload, its attempt and its acknowledgement.
+    let records = Vec::from_iter(contents.trim().lines().take(4));
+    std::fs::write(get_path("spool-2"), records.join("\n")).unwrap();
+    // The first update replaces the file, which fails while this directory exists.
+    std::fs::create_dir(get_path("spool-2.new")).unwrap();
+    let console = start_listener(&fixture.cluster, &fixture.directory, 2).await;
+    assert_eq!(send_request(&console, UNTIMED_UPDATE, "").await.status, 503);
+    std::fs::remove_dir(get_path("spool-2.new")).unwrap();
+    assert_eq!(send_request(&console, UNTIMED_UPDATE, "").await.status, 200);
+    assert_eq!(fixture.list_records().await.len(), 1);
+}
+
+/// Returns a spool with an unattempted upload for each station, second of 2020 and value of `UV`.
+fn format_spool(fixture: &Fixture, uploads: &[(&str, i64, u32)]) -> String {
+    let credential = fixture.cluster.root_key.issue_credential(Scope::Station("8812".into()));
+    let restore_rank = fixture.cluster.peers[0].node.get_restore_rank();
+    let records = uploads.iter().enumerate().map(|(id, (station, second, value))| {
+        let upload = json!({
+            "station": station, "token": credential.to_token(), "is_arrival_time": false,
+            "unix_time_ms": (1_577_836_800 + second) * 1000, "value": format!(r#"{{"$v":1,"UV":{value}}}"#),
+        });
+        json!({"added": {"id": id, "upload": upload, "restore_rank": restore_rank}})
+    });
+    Vec::from_iter(records.map(format_spool_record)).join("\n")
+}
+
+#[tokio::test]
+async fn spool_that_was_unreadable_at_a_start_is_replayed_once_it_is_readable() {
+    let fixture = Fixture::start().await;
+    let get_path = |name: &str| fixture.directory.path().join(name);
+    // An earlier process has renamed this file.
+    let earlier_path = get_path("spool-2.unreadable-1");
+    std::fs::write(&earlier_path, format_spool(&fixture, &[("8812", 0, 1)])).unwrap();
+    // Reads fail while the link's target is a directory.
+    std::fs::create_dir(get_path("target")).unwrap();
+    std::os::unix::fs::symlink(get_path("target"), get_path("spool-2")).unwrap();
+    let console = start_listener(&fixture.cluster, &fixture.directory, 2).await;
+    assert_eq!(send_request(&console, UNTIMED_UPDATE, "").await.status, 200);
+    wait_until("the earlier file is removed", async || !earlier_path.exists()).await;
+    assert_eq!(fixture.list_records().await.len(), 2);
+
+    std::fs::write(get_path("repaired"), format_spool(&fixture, &[("8812", 1, 1)])).unwrap();
+    std::os::unix::fs::symlink(get_path("repaired"), get_path("link")).unwrap();
+    let mut paths = std::fs::read_dir(get_path("")).unwrap().map(|entry| entry.unwrap().path());
+    let renamed_path = paths.find(|path| path.to_str().unwrap().contains("unreadable-")).unwrap();
+    std::fs::rename(get_path("link"), &renamed_path).unwrap();
+    wait_until("the renamed file is removed", async || !renamed_path.exists()).await;
+    assert_eq!(fixture.list_records().await.len(), 3);
+}
+
+#[tokio::test]
+async fn set_aside_upload_gets_the_key_of_no_other_reading() {
+    let fixture = Fixture::start().await;
+    let client = fixture.cluster.get_client(0);
+    client.put("9/2020-01-01T00:00:00.000Z", "stored").await.unwrap();
+    let path = fixture.directory.path().join("spool-2");
+    let earlier_row = r#"{"station":"9","time":"2020-01-01T00:00:00.001Z","UV":0} "#;
+    std::fs::write(get_undecided_path(&path), earlier_row).unwrap();
+    // The credential may not write this station's keys.
+    std::fs::write(&path, format_spool(&fixture, &[("9", 0, 1), ("9", 0, 2)])).unwrap();
+    start_listener(&fixture.cluster, &fixture.directory, 2).await;
+    wait_until("the spool is empty", async || count_spooled_uploads(&path).unwrap() == 0).await;
+    let rows = std::fs::read_to_string(get_undecided_path(&path)).unwrap();
+    let format_row = |index| {
+        format!(r#"{{"station":"9","time":"2020-01-01T00:00:00.00{}Z","UV":{index}}} "#, index + 1)
+    };
+    assert_eq!(Vec::from_iter(rows.lines()), [0, 1, 2].map(format_row));
+}
+
+#[tokio::test]
+async fn upload_through_two_peers_is_stored_once_despite_a_delete_between_their_reads() {
+    let fixture = Fixture::start().await;
+    let format_update = |value| format!("{UPDATE}&{LOGIN}&dateutc=2027-01-07+15:00:00&UV={value}");
+    let upload_reading = async |console: &Client, value: u32| {
+        wait_until("the upload succeeds", async || {
+            send_request(console, &format_update(value), "").await.status == 200
+        })
+        .await;
+    };
+    upload_reading(&fixture.console, 1).await;
+    // This listener's disk hangs, so an upload waits for 2 s before its read, and again after it.
+    let pipe_path = fixture.directory.path().join("spool-2.new");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe_path).status().unwrap().success());
+    let slow_console = start_listener(&fixture.cluster, &fixture.directory, 2).await;
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    tokio::join!(upload_reading(&slow_console, 2), async {
+        tokio::time::sleep(Duration::from_millis(2500)).await;
+        let _ = fixture.cluster.get_client(0).delete("8812/2027-01-07T15:00:00.000Z").await;
+        upload_reading(&fixture.other_console, 2).await;
+    });
+    let _pipe = std::fs::File::options().read(true).write(true).open(pipe_path).unwrap();
+    let records = fixture.list_records().await;
+    let copy_count = records.iter().filter(|record| record.ends_with(r#""UV":2}"#)).count();
+    assert_eq!(copy_count, 1, "{records:?}");
 }

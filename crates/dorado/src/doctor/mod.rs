@@ -60,7 +60,7 @@ pub async fn run_doctor(arguments: DoctorArguments) -> anyhow::Result<ExitCode> 
 async fn examine_peer(arguments: &NodeArguments, data_path: &Path) -> Vec<Finding> {
     let mut findings = vec![files::check_data_directory(data_path)];
     findings.extend(files::check_secrets(arguments, data_path));
-    findings.extend(uploads::check_undecided_uploads(data_path));
+    findings.extend(uploads::check_spool_files(data_path));
     // The first finding explains a lock file that this user cannot read.
     let Ok(pid) = find_running_peer(data_path) else { return findings };
     findings.push(machine::check_open_files(pid, arguments));
@@ -80,6 +80,7 @@ async fn examine_peer(arguments: &NodeArguments, data_path: &Path) -> Vec<Findin
             let summary = format!("process {pid} runs peer {}", status.peer_id);
             findings.push(Finding::ok("process", summary));
             findings.extend(running::check_running_peer(&status, &diagnosis));
+            findings.extend(uploads::check_upload_listener(arguments, data_path));
             findings.extend(network_findings);
         }
         Err(error) => {

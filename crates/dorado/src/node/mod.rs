@@ -12,6 +12,7 @@ pub mod monthly_limit;
 mod position_file;
 mod stop_watchdog;
 mod stopped_peer;
+mod upload_address;
 
 use std::{env, io, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -41,6 +42,7 @@ pub use self::{
     data_directory::{DataDirectory, find_running_peer},
     position_file::create_position_directory,
     stopped_peer::{StoppedPeerArguments, run_confirm_move, run_salvage},
+    upload_address::read_upload_address,
 };
 use crate::{paths, process::StopSignals};
 
@@ -66,7 +68,7 @@ pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
     let mut join_addresses = join::resolve_names(&join_names)?;
 
     let data_path = paths::resolve_directory(arguments.data_dir.clone(), "peer")?;
-    let admission = Admission::load(&arguments, data_path)?;
+    let admission = Admission::load(&arguments, data_path.clone())?;
     let invited_names = admission.network.read_join_names()?;
     join_addresses.extend(join::resolve_names(&invited_names)?);
     join_names.extend(invited_names);
@@ -82,6 +84,10 @@ pub async fn run_node(mut arguments: NodeArguments) -> anyhow::Result<()> {
     let api = listener.local_addr()?;
     let upload_listener = bind_upload_listener(arguments.uploads).await?;
     let uploads = upload_listener.as_ref().map(TcpListener::local_addr).transpose()?;
+    if let Err(error) = upload_address::save_upload_address(&data_path, arguments.uploads, &network)
+    {
+        tracing::warn!("cannot record --uploads for `dorado systemd-unit`: {error:#}");
+    }
     let mut monthly_limit = (arguments.get_limits().monthly_bytes)
         .map(|limit_bytes| MonthlyLimit::load(limit_bytes, data_directory.get_traffic_path()));
     let (node, address, switch) =

@@ -13,7 +13,7 @@ use anyhow::{Context, ensure};
 use dorado_storage::SMBIOS_UUID_PATH;
 
 use crate::{
-    node::{ConfigurationArguments, DataDirectory, create_position_directory},
+    node::{ConfigurationArguments, DataDirectory, create_position_directory, read_upload_address},
     paths,
     terminal::write_output,
 };
@@ -45,6 +45,13 @@ pub fn print_unit(UnitArguments { config }: UnitArguments) -> anyhow::Result<()>
     if let Some(path) = configuration.find_file() {
         command += &format!(" {}", quote_path("--config=", &path)?);
         readable_paths.push(path);
+    }
+    if arguments.uploads.is_none()
+        && let Some(address) = read_upload_address(&data_path)?
+    {
+        eprintln!("The service has --uploads {address}, with which this peer has run.");
+        // The scope of an IPv6 address follows a `%`, which starts a specifier in a unit.
+        command += &format!(" --uploads={address}").replace('%', "%%");
     }
     readable_paths.extend([program, home.clone()]);
     readable_paths.retain(|path| *path != data_path);

@@ -236,10 +236,129 @@ async fn peer_with_uploads_beside_its_spool_refuses_to_leave() {
         let path = cluster.get_peer(0).data_dir.join(name);
         client.start_leave().await.unwrap();
         std::fs::write(&path, "{}\n").unwrap();
+        let report = cluster.run_dorado("doctor --data-dir cluster/peer-0").await.stdout;
+        assert!(String::from_utf8(report).unwrap().contains(name));
         let error = client.finish_leave().await.unwrap_err();
         assert!(error.to_string().contains(name), "{error}");
         cluster.run_dorado("leave --data-dir cluster/peer-0").await.assert_exit(1, name);
         std::fs::remove_file(path).unwrap();
     }
     cluster.run_dorado("leave --data-dir cluster/peer-0").await.assert_exit(0, "has handed off");
+}
+
+const PASSKEY: &str = "00112233445566778899AABBCCDDEEFF";
+
+#[tokio::test]
+async fn omitted_fields_apply_to_every_login_and_a_new_secret_keeps_its_own_options() {
+    let sandbox = Sandbox::new();
+    sandbox.run_dorado("network create").await.assert_success();
+    std::fs::write(sandbox.get_path("passkey"), PASSKEY).unwrap();
+    std::fs::write(sandbox.get_path("new-passkey"), PASSKEY.replace('0', "1")).unwrap();
+    // Returns the options of the passkey's login, and then those of the password's.
+    let add_login = async |flags: &str| {
+        sandbox.run_dorado(&format!("login add 8812 {flags}")).await.assert_success();
+        let listing = sandbox.run_dorado("login list").await.assert_success();
+        Vec::from_iter(listing.lines().map(|line| {
+            let login: serde_json::Value = serde_json::from_str(line).unwrap();
+            format!("{} {}", login["omitted_fields"], login["forward_host"]).replace('"', "")
+        }))
+    };
+    add_login("--passkey-file passkey --omit-field temp1f --forward http://127.0.0.1/").await;
+    assert_eq!(add_login("").await, ["[temp1f] 127.0.0.1", "[temp1f] null"]);
+    let expected = ["[temp1f,indoor] 127.0.0.1", "[indoor] 127.0.0.2"];
+    for flags in
+        ["--omit-field indoor --forward http://127.0.0.2/", "", "--passkey-file new-passkey"]
+    {
+        assert_eq!(add_login(flags).await, expected, "{flags}");
+    }
+    sandbox.run_dorado("login add 8812 --omit-field dateutc").await.assert_exit(2, "is no field");
+}
+
+/// Answers the next request to the nonblocking `service` with 200 and `body`, and returns its first line.
+async fn answer_request(service: &TcpListener, body: &str) -> String {
+    let (mut stream, _) = wait_until("the peer connects", async || service.accept()).await;
+    let lines = BufReader::new(&stream).lines().map(Result::unwrap);
+    let mut head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+    write!(stream, "HTTP/1.0 200 OK\r\n\r\n{body}").unwrap();
+    head.remove(0)
+}
+
+#[tokio::test]
+async fn forwarded_upload_has_no_secret_of_the_login_uses_no_proxy_and_counts_as_its_body_says() {
+    let sandbox = Sandbox::new();
+    let [service, proxy] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    service.set_nonblocking(true).unwrap();
+    let (listen, api) = (sandbox.get_listen_address(0), sandbox.get_api_address(0));
+    let mut command =
+        sandbox.build_command(&format!("node --listen {listen} --api {api} --uploads 127.0.0.1:0"));
+    command.env("http_proxy", format!("http://{}", proxy.local_addr().unwrap()));
+    command.env_remove("HTTP_PROXY").env_remove("no_proxy").env_remove("NO_PROXY");
+    let mut process = sandbox.spawn_command(command);
+    process.wait_for_text("peer started").await;
+    let peer_file = PeerFile::read(&sandbox.get_path("peer")).unwrap();
+    std::fs::write(sandbox.get_path("passkey"), PASSKEY).unwrap();
+    let add = format!("login add 8812 --forward http://{}/", service.local_addr().unwrap());
+    let password = sandbox.run_dorado(&add).await.assert_success();
+    let flags = "?ID=KXX1&PASSWORD=key --passkey-file passkey";
+    sandbox.run_dorado(&format!("{add}{flags}")).await.assert_success();
+
+    let password_login = format!("ID=8812&password={0}&url=x{0}", password.trim());
+    let passkey_login = format!("PASSKEY={PASSKEY}&mac={}", PASSKEY.to_lowercase());
+    for (login, expected_login, body) in [
+        (&password_login, "ID=8812", "success\n"),
+        (&password_login, "ID=8812", "INVALIDPASSWORDID|unknown key\n"),
+        (&passkey_login, "ID=KXX1&PASSWORD=key", r#"{"errcode":"0","errmsg":"ok"}"#),
+        (&passkey_login, "ID=KXX1&PASSWORD=key", r#"{"errcode":40011}"#),
+        (&passkey_login, "ID=KXX1&PASSWORD=key", "\nERROR: unknown station"),
+    ] {
+        // The invalid time makes the peer answer at once, although it has no network.
+        send_upload(peer_file.uploads.unwrap(), &format!("{login}&dateutc=x"));
+        let expected_line = format!("GET /?{expected_login}&dateutc=x HTTP/1.1");
+        assert_eq!(answer_request(&service, body).await, expected_line);
+    }
+    let client = dorado_client::Client::new(peer_file.api, peer_file.api_token);
+    wait_until("the results are counted", async || {
+        let metrics = client.get_metrics().await?;
+        ensure!(metrics.contains("forwarded_uploads_total{result=\"accepted\"} 2\n"));
+        ensure!(metrics.contains("forwarded_uploads_total{result=\"failed\"} 3\n"));
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn ninth_upload_of_one_time_is_refused_for_good() {
+    let cluster = Cluster::start(14, "--uploads 127.0.0.1:0").await;
+    let address = PeerFile::read(&cluster.get_peer(0).data_dir).unwrap().uploads.unwrap();
+    let password = cluster.run_dorado("login add 8812 --cluster cluster").await.assert_success();
+    for value in 1..=9 {
+        let query =
+            format!("ID=8812&PASSWORD={}&dateutc=2020-1-7+15:0:0&UV={value}", password.trim());
+        let response = wait_until("the result is final", async || {
+            let response = send_upload(address, &query);
+            if response.contains("will retry") { Err(response) } else { Ok(response) }
+        })
+        .await;
+        assert!(response.contains(if value < 9 { " 200 " } else { " 409 " }), "{response}");
+    }
+}
+
+#[tokio::test]
+async fn service_keeps_the_upload_address_and_the_doctor_misses_a_listener() {
+    let sandbox = Sandbox::new();
+    let configuration = "listen = '127.0.0.1:0'\napi = '127.0.0.1:0'";
+    std::fs::write(sandbox.get_path("config.toml"), configuration).unwrap();
+    // Returns whether the doctor warns, and whether the unit then has the flag.
+    let run_peer = async |flags: &str| {
+        let mut process = sandbox.spawn_dorado(&format!("node {flags}"));
+        process.wait_for_text("peer started").await;
+        let report = String::from_utf8(sandbox.run_dorado("doctor").await.stdout).unwrap();
+        let unit = sandbox.run_dorado("systemd-unit").await.assert_success();
+        (report.contains("runs without --uploads"), unit.contains(" --uploads=127.0.0.1:0\n"))
+    };
+    assert_eq!(run_peer("--uploads 127.0.0.1:0").await, (false, true));
+    sandbox.run_dorado("login add 8812").await.assert_success();
+    assert_eq!(run_peer("").await, (true, true));
+    sandbox.run_dorado("login remove 8812").await.assert_success();
+    assert_eq!(run_peer("").await, (false, false));
 }
