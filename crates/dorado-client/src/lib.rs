@@ -36,6 +36,7 @@ mod retention;
 mod scan;
 mod stations;
 mod status;
+mod tls;
 mod types;
 mod url;
 

@@ -7,13 +7,15 @@ use std::{
     iter,
     net::SocketAddr,
     str::FromStr,
-    sync::{Arc, LazyLock},
+    sync::LazyLock,
     task::{Context, Poll},
 };
 
 use hyper::{Uri, http::uri::Authority};
 use hyper_util::client::legacy::connect::dns::Name;
-use rustls::{ClientConfig, RootCertStore, crypto::ring};
+use rustls::ClientConfig;
+
+use crate::tls::create_tls_config;
 
 /// `http://` or `https://`, a host and an optional path prefix. `HOST:PORT` means `http://HOST:PORT`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,27 +34,11 @@ impl ApiUrl {
 
     /// Returns the configuration for a connection. `SSL_CERT_FILE` replaces the system's authorities.
     pub(crate) fn get_tls_config(&self) -> ClientConfig {
-        static SYSTEM_CONFIG: LazyLock<ClientConfig> = LazyLock::new(|| {
-            let mut roots = RootCertStore::empty();
-            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-            create_tls_config(roots)
-        });
+        static SYSTEM_CONFIG: LazyLock<ClientConfig> =
+            LazyLock::new(|| create_tls_config(rustls_native_certs::load_native_certs().certs));
         // Reading the authorities takes milliseconds, which a local command should not pay.
-        if self.is_encrypted {
-            SYSTEM_CONFIG.clone()
-        } else {
-            create_tls_config(RootCertStore::empty())
-        }
+        if self.is_encrypted { SYSTEM_CONFIG.clone() } else { create_tls_config(Vec::new()) }
     }
-}
-
-#[expect(deprecated, reason = "peers use the same provider")]
-fn create_tls_config(roots: RootCertStore) -> ClientConfig {
-    ClientConfig::builder_with_provider(Arc::new(ring::default_provider()))
-        .with_safe_default_protocol_versions()
-        .expect("ring supports the default versions")
-        .with_root_certificates(roots)
-        .with_no_client_auth()
 }
 
 impl From<SocketAddr> for ApiUrl {

@@ -12,7 +12,10 @@ use tokio_rustls::{
     rustls::{
         ServerConfig,
         crypto::ring,
-        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+        pki_types::{
+            CertificateDer, PrivateKeyDer,
+            pem::{self, PemObject},
+        },
     },
     server::TlsStream,
 };
@@ -89,7 +92,15 @@ fn is_same_machine(remote: SocketAddr, local: SocketAddr) -> bool {
 #[expect(deprecated, reason = "peers use the same provider")]
 fn read_acceptor([certificate_path, key_path]: &[PathBuf; 2]) -> io::Result<TlsAcceptor> {
     let describe_error = |kind, path: &PathBuf, error| {
-        io::Error::other(format!("cannot read a {kind} in PEM from {}: {error}", path.display()))
+        // The other errors quote the file, and either file may contain the key.
+        let cause = match error {
+            pem::Error::Io(error) => error.to_string(),
+            pem::Error::NoItemsFound => "the file has none".into(),
+            _ => {
+                "expected Base64 between a BEGIN line and an END line; check the line breaks".into()
+            }
+        };
+        io::Error::other(format!("cannot read a {kind} in PEM from {}: {cause}", path.display()))
     };
     let chain = CertificateDer::pem_file_iter(certificate_path)
         .and_then(Iterator::collect)

@@ -36,8 +36,14 @@ pub fn encode_code(kind: &str, value: &impl Serialize) -> String {
     format!("dorado_{kind}_{FORMAT_VERSION}_{text}")
 }
 
-/// Returns `text` without the payload of any code, which a user may have put in the wrong argument.
+/// Returns `text` without the payload of any code or private key in PEM, which a user may have put in the
+/// wrong argument.
 pub fn redact_codes(text: &str) -> String {
+    const KEY_LABEL_END: &str = "PRIVATE KEY-----";
+    if let Some((prefix, key)) = text.split_once(KEY_LABEL_END) {
+        let suffix = key.rsplit_once(KEY_LABEL_END).map_or("\n", |(_, suffix)| suffix);
+        return redact_codes(prefix) + KEY_LABEL_END + "[secret]" + &redact_codes(suffix);
+    }
     let is_payload = |c: char| c.is_ascii_alphanumeric() || c == '-' || c == '_';
     let redact_word = |word: &str| {
         let (prefix, code) = word.split_once("dorado_")?;

@@ -36,6 +36,7 @@ mod retention;
 mod scans;
 mod spares;
 mod systemd;
+mod tls;
 mod uploads;
 mod wrong_clock;
 mod zones;
