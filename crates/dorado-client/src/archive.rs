@@ -7,6 +7,12 @@ use utoipa::ToSchema;
 use crate::{Client, ClientError};
 
 impl Client {
+    /// With `is_backup`, a batch's puts that have a base restore a backup. A merge replaces them with any newer
+    /// archived write.
+    pub fn with_backup_origin(self, is_backup: bool) -> Client {
+        Client { is_backup, ..self }
+    }
+
     /// Returns the first archived writes from `start` to `end`.
     pub async fn list_archived_writes(
         &self,
@@ -27,6 +33,28 @@ impl Client {
         query.extend(end.map(|end| ("end", end.to_owned())));
         let body = serde_json::to_vec(&closure).expect("a closure has only strings and numbers");
         self.post_discard("/v1/admin/archive/merge", &query, body.into()).await
+    }
+
+    /// Merges the first archived writes from `start`, also the unconfirmed ones. Idempotent.
+    pub async fn accept_archived_writes(
+        &self,
+        start: &str,
+        end: Option<&str>,
+    ) -> Result<ArchiveMergeReport, ClientError> {
+        let mut query = vec![("start", start.to_owned()), ("accept", true.to_string())];
+        query.extend(end.map(|end| ("end", end.to_owned())));
+        self.post_discard("/v1/admin/archive/merge", &query, Default::default()).await
+    }
+
+    /// Applies those of the exported `writes` that are still the newest of their keys. Idempotent.
+    pub async fn restore_archived_writes(
+        &self,
+        writes: &[ArchivedWrite],
+    ) -> Result<RestoreReceipt, ClientError> {
+        let body =
+            serde_json::to_vec(writes).expect("a write has only strings, numbers and booleans");
+        let request = self.build_request(Method::POST, "/v1/admin/archive/restore", &[]);
+        self.fetch_json(request, body.into()).await
     }
 
     /// Deletes the archived writes with these `names`, and returns how many it found.
@@ -53,7 +81,7 @@ pub struct ArchivedWritePage {
 /// The result of merging the first archived writes of an interval.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ArchiveMergeReport {
-    /// The values that were written to ranges with an open loss.
+    /// The values that were written to their ranges.
     pub merged_count: usize,
     /// The writes that stay archived although their range has no open loss.
     pub remaining_count: usize,
@@ -82,7 +110,7 @@ pub struct ArchivedWrite {
     pub version: String,
     /// The superseded generation.
     pub generation: u32,
-    /// `mergeable`, `applied`, `conflict`, `late` or `superseded`.
+    /// `mergeable`, `late`, `unconfirmed`, `applied`, `conflict` or `superseded`.
     pub status: String,
     /// True for a delete.
     pub deleted: bool,
@@ -104,4 +132,15 @@ pub struct ArchivedWriteName {
 pub struct DiscardReceipt {
     /// The named writes that were found.
     pub discarded_count: usize,
+}
+
+/// The keys of a restore of exported writes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RestoreReceipt {
+    /// Those that were written.
+    pub restored_count: usize,
+    /// Those that have the write or a later one, or whose write is unconfirmed.
+    pub skipped_count: usize,
+    /// Those that have expired.
+    pub expired_count: usize,
 }

@@ -31,6 +31,7 @@ pub struct Client {
     pub(crate) authorization: Arc<str>,
     pub(crate) timeout: Duration,
     pub(crate) is_forced: bool,
+    pub(crate) is_backup: bool,
 }
 
 impl Client {
@@ -48,6 +49,7 @@ impl Client {
             max_body_bytes: Arc::new(usize::MAX.into()),
             authorization: format!("Bearer {}", api_token.as_ref()).into(),
             is_forced: false,
+            is_backup: false,
             timeout: DEFAULT_TIMEOUT,
         }
     }
@@ -130,8 +132,9 @@ impl Client {
         body: Bytes,
         write_count: usize,
     ) -> Result<Vec<Result<WriteReceipt, ErrorDetail>>, ClientError> {
+        let query = self.is_backup.then(|| ("backup", true.to_string()));
         let request = self
-            .build_request(Method::POST, "/v1/batch", &[])
+            .build_request(Method::POST, "/v1/batch", query.as_slice())
             .header(CONTENT_TYPE, StreamFormat::Frames.get_media_type());
         let BatchResponse { results } = self.fetch_json(request, body).await?;
         if results.len() != write_count {

@@ -26,6 +26,17 @@ pub(crate) fn compute_first_counter(generation: u32) -> u64 {
         + (u64::from(generation - untimed_count) << TIMED_GENERATION_COUNTER_BITS)
 }
 
+/// Returns the generation that has written a version with `counter`.
+pub fn find_counter_generation(counter: u64) -> u32 {
+    let offset = counter.saturating_sub(1);
+    match offset.checked_sub(compute_first_counter(FIRST_TIMED_GENERATION)) {
+        Some(timed) => {
+            FIRST_TIMED_GENERATION.saturating_add((timed >> TIMED_GENERATION_COUNTER_BITS) as u32)
+        }
+        None => (offset >> GENERATION_COUNTER_BITS) as u32,
+    }
+}
+
 /// Returns true for the epoch of a descriptor that the root key signed.
 pub(crate) fn is_first_of_generation(epoch: Epoch) -> bool {
     epoch % (1 << GENERATION_EPOCH_BITS) == 1

@@ -38,7 +38,8 @@ impl ArchivedKey<'_> {
         let (mut successor, mut displaced) = ((current_generation, current), Vec::new());
         for &generation in generations.range(..current_generation).rev() {
             let Some(entry) = unreleased.find_last_write(generation) else { continue };
-            if entry.is_tombstone || Some(generation) < earlier_closure {
+            let is_accepted = self.accepts_unconfirmed || self.is_confirmed(generation);
+            if entry.is_tombstone || Some(generation) < earlier_closure || !is_accepted {
                 break;
             }
             // Otherwise the successor is the merged copy of `entry`.

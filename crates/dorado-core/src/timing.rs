@@ -167,6 +167,8 @@ define_timing!(timeout =>
     recovery_space_timeout: timeout * 20,
     /// How often a peer tells the holders of a range that it has an archive of it.
     archive_registration_interval: timeout * 20,
+    /// How often a peer with archived fragments looks for the other peers that have some.
+    archive_survey_interval: timeout * 3,
 
     // Surveys and leadership.
     /// When a follower expects the first survey of an epoch at the latest.

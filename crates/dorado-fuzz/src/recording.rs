@@ -21,13 +21,13 @@ use dorado_core::{
 };
 use dorado_net::Subject;
 use dorado_node::messages::{
-    ArchiveDeletes, CheckOffer, CheckPeers, ConfirmCaching, DiscardArchivedRows, DiscardFragments,
-    FetchBlock, FetchCachedFragments, FetchInterval, FetchSegments, FindArchives,
+    ArchivePage, ArchiveRows, CheckOffer, CheckPeers, ConfirmCaching, DiscardArchivedRows,
+    DiscardFragments, FetchBlock, FetchCachedFragments, FetchInterval, FetchSegments, FindArchives,
     FindUnlistedReplicas, InspectEntries, ListAbsentAddresses, ListAbsentWitnesses,
     ListFormerHolders, ListFragments, ListHeldIntervals, ListPageEnds, OfferGeneration,
     PeerRequest, PrepareKeys, ProbeTraffic, QuotaAccount, ReadArchives, ReadCutoffs, ReadVote,
     RecallPosition, RegisterArchive, ReleaseWrites, Request, RequestAdmission, RequestClosure,
-    ReserveQuota, ShownPosition,
+    ReserveQuota, ShownPosition, StoreArchive,
 };
 use dorado_node::{Node, ScanRequest, Write};
 use dorado_storage::MemoryFileSystem;
@@ -122,7 +122,7 @@ pub async fn read_rows(node: &Node) {
 }
 
 /// Returns the requests that peers send only under more load or data than the recording has.
-fn build_heavy_load_requests() -> [PeerRequest; 24] {
+fn build_heavy_load_requests() -> [PeerRequest; 25] {
     let holder = Contact { id: PeerId::default(), address: ([127, 0, 0, 1], 1).into() };
     let writes = Rows(vec![("key".into(), WriteId(1))]);
     let query = PageQuery {
@@ -164,9 +164,14 @@ fn build_heavy_load_requests() -> [PeerRequest; 24] {
         RegisterArchive { contact: holder, interval: KeyInterval::default() }.into(),
         OfferGeneration { descriptor: first.clone(), sender: holder }.into(),
         CheckOffer(first.get_id()).into(),
-        ReadArchives(KeyInterval::default()).into(),
+        ReadArchives { interval: KeyInterval::default(), has_data: true }.into(),
         DiscardArchivedRows(Vec::new()).into(),
-        ArchiveDeletes(Vec::new()).into(),
+        ArchiveRows(Vec::new()).into(),
+        StoreArchive {
+            page: ArchivePage { archive: Default::default(), rows: Vec::new() }.into(),
+            is_handoff: false,
+        }
+        .into(),
         ListAbsentWitnesses.into(),
         ListAbsentAddresses.into(),
         ReadCutoffs(Rectangle::default()).into(),

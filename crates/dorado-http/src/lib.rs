@@ -154,6 +154,7 @@ impl Api {
             .add_route("propose_restore_acceptances", Admin, admin::handle_restore_acceptances)
             .add_route("list_archived_writes", Admin, routes::archive::handle_list)
             .add_route("merge_archived_writes", Admin, routes::archive::handle_merge)
+            .add_route("restore_archived_writes", Admin, routes::archive::handle_restore)
             .add_route("discard_archived_writes", Admin, routes::archive::handle_discard)
             .add_route("clear_key", Admin, admin::handle_clear)
             .add_route("list_join_addresses", Admin, admission::handle_join_addresses)

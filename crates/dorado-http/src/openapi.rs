@@ -57,6 +57,7 @@ use crate::{
         admin::handle_clear,
         crate::routes::archive::handle_list,
         crate::routes::archive::handle_merge,
+        crate::routes::archive::handle_restore,
         crate::routes::archive::handle_discard,
         admission::handle_join_addresses,
         admission::handle_revocation,

@@ -31,7 +31,7 @@ pub struct ApiRequest {
     pub body: RequestBody,
 }
 
-fn parse_json<T: DeserializeOwned>(body: &[u8], name: &str) -> Result<T, ApiError> {
+pub fn parse_json<T: DeserializeOwned>(body: &[u8], name: &str) -> Result<T, ApiError> {
     serde_json::from_slice(body).map_err(|error| {
         ErrorCode::InvalidBody.with_message(format!("body is not {name}: {error}"))
     })

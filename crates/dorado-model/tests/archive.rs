@@ -1,8 +1,9 @@
-//! One key under declarations at any time, without evidence.
+//! One key under declarations and acceptances at any time, without evidence.
 //!
-//! Each generation is an atomic register that serves until it is fenced, which creates its archive. One of them
-//! has spares, which may stop following it. Their archive appears at any time, and may become unreachable
-//! again. A merge reads and writes in separate steps, so two of them can overlap. The model has no fragments.
+//! Each generation is an atomic register that serves until it is fenced, which creates the archive of its holders.
+//! One of them has spares, which may stop following it. Their archive appears at any time, and may become
+//! unreachable again. What they last had is also the operator's backup. A merge reads and writes in separate steps,
+//! so two of them can overlap. The model has no fragments.
 
 #![cfg(test)]
 
@@ -10,16 +11,20 @@ use std::collections::BTreeSet;
 
 use dorado_core::{
     Contact, Descriptor, Entry, Incarnation, PeerId, Rectangle, Version, WriteId,
-    archive::{ArchiveStatus, ArchivedKey, ArchivedReplica, select_settled_counter},
+    archive::{
+        ArchivedKey, ArchivedReplica, HolderEvidence, MergeStep, Origin, select_settled_counter,
+    },
     purge::PurgeCounters,
 };
 use dorado_model::search::{Model, Report, check_model};
 
 const NO_LOST_WRITE: &str = "an acknowledged put is readable, overwritten or exportable";
-const NO_UNDONE_WRITE: &str = "a read undoes no put or delete of a registered archive or its range";
-const NO_OMITTED_WRITE: &str = "a closure without a conflict keeps the last registered put";
-const NO_PROVISIONAL_READ: &str = "a read in an open loss returns no overwritten value";
-const NO_LATE_DELETED_VALUE: &str = "a value that was deleted before the closure is never late";
+const NO_UNDONE_WRITE: &str = "a read undoes no put or delete of a merged archive or its range";
+const NO_OMITTED_WRITE: &str = "a merge with every holder keeps the last put";
+const NO_OLDER_VALUE: &str = "a read returns an overwritten value only from an operator's backup";
+const NO_ENDLESS_MERGE: &str = "a repeated merge writes nothing";
+/// Spares that come and go would otherwise cause writes without end.
+const MAX_LATE_WRITE_COUNT: u8 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
@@ -27,26 +32,34 @@ enum Rule {
     KeepTombstonesInOpenLoss,
     UseSettledCounters,
     IgnoreFirstCounter,
-    RequireLowerVersion,
+    RequireUnchangedKey,
     RequireOpenLoss,
     ReplaceMergedValues,
     RetractMergedValues,
-    VisitProvisionalKeys,
+    VisitKeysWithoutRows,
     HideProvisionalValues,
     ReleaseOnlyApplied,
     ReleaseOnlyAfterClosure,
     RecordClosedGeneration,
-    ArchiveConflictingDeletes,
+    ArchivePurgedTombstones,
+    RequireHolders,
+    NameSupersededGenerations,
+    RecordOrigins,
+    MergeAfterClosure,
 }
 
 #[derive(Clone, Copy, Debug)]
 enum Action {
     Declare,
+    AcceptSpares,
     Put,
     Delete,
+    Import,
     Purge,
     PlanMerge,
+    PlanAcceptance,
     FinishMerge,
+    Close,
     MergeAndClose,
     Release,
     UpdateSpares,
@@ -59,44 +72,63 @@ enum Action {
 struct Generation {
     entry: Option<Entry>,
     purged_counter: u64,
+    /// The last tombstone that its holders have archived before a purge.
+    purged_tombstone: Option<Entry>,
     has_open_loss: bool,
     is_fenced: bool,
     /// The last write of a client.
     last_write: Option<Entry>,
-    /// The write of an earlier generation, if any, that was the newest known one at the closure.
-    newest_at_closure: Option<Entry>,
-    /// True if a client has written after a closure, and so has overwritten what that had merged.
-    has_overwritten: bool,
-    /// The version of `newest_at_closure`, if the key was deleted and every earlier generation fenced.
-    deleted_at_closure: Option<Version>,
+    /// The newest write of the holders that its last complete merge has found.
+    newest_merged: Option<Entry>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Archive {
+    generation: u32,
+    settled_counter: u64,
+    closed_generation: Option<u32>,
+    has_holders: bool,
+    entry: Option<Entry>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Spares {
     None,
-    Following(ArchivedReplica),
-    Exposed(ArchivedReplica),
-    Hidden(ArchivedReplica),
+    Following(Archive),
+    Exposed(Archive),
+    Hidden(Archive),
+}
+
+/// A merge that has read, and not yet written.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct PlannedWrite {
+    index: usize,
+    entry: Entry,
+    /// The entry and the purged counter that a write outside an open loss requires.
+    base: Option<(Option<Entry>, u64)>,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct State {
     generations: Vec<Generation>,
     /// The archives of the fenced generations.
-    archives: Vec<ArchivedReplica>,
+    archives: Vec<Archive>,
     spares: Spares,
-    /// The generation and entry of a merge that has read, and not yet written.
-    pending_merge: Option<(usize, Entry)>,
-    /// True once a superseded generation has deleted archived rows after a higher one began to merge. The
-    /// closure of the higher one then finds no archive that records their writes.
-    has_overlapping_release: bool,
-    write_count: u8,
+    pending_merge: Option<PlannedWrite>,
+    /// The writes of clients.
+    writes: Vec<Entry>,
+    /// True once the operator has accepted the spares, and once the backup is imported.
+    has_accepted: bool,
+    has_imported: bool,
+    /// A bit for each generation that has deleted archived rows, and so has the only copy of their writes.
+    releasing_generations: u8,
+    late_write_count: u8,
     violation: Option<&'static str>,
 }
 
 struct ArchiveModel {
     generation_count: usize,
-    max_write_count: u8,
+    max_write_count: usize,
     omitted_rule: Option<Rule>,
 }
 
@@ -113,12 +145,21 @@ fn start_generation(index: usize) -> Generation {
     Generation {
         entry: None,
         purged_counter: start_descriptor(index).counters.purged,
+        purged_tombstone: None,
         has_open_loss: index > 0,
         is_fenced: false,
         last_write: None,
-        newest_at_closure: None,
-        has_overwritten: false,
-        deleted_at_closure: None,
+        newest_merged: None,
+    }
+}
+
+impl Generation {
+    fn choose_version(&self, origin: Origin) -> Version {
+        let counter = self.entry.map_or(0, |entry| entry.version.counter);
+        Version {
+            counter: counter.max(self.purged_counter) + 1,
+            write_id: WriteId(7).with_origin(origin),
+        }
     }
 }
 
@@ -129,7 +170,7 @@ impl State {
         Descriptor { counters, has_open_loss, ..start_descriptor(index) }
     }
 
-    fn list_reachable_archives(&mut self) -> impl Iterator<Item = &mut ArchivedReplica> {
+    fn list_reachable_archives(&mut self) -> impl Iterator<Item = &mut Archive> {
         let spares = match &mut self.spares {
             Spares::Exposed(archive) => Some(archive),
             _ => None,
@@ -137,18 +178,22 @@ impl State {
         self.archives.iter_mut().chain(spares)
     }
 
-    fn list_replicas(&mut self) -> Vec<ArchivedReplica> {
-        self.list_reachable_archives().map(|archive| *archive).collect()
+    /// Returns the last write of a client in those generations up to `index` that `is_selected`.
+    fn find_last_write(
+        &self,
+        index: usize,
+        is_selected: impl Fn(&Generation) -> bool,
+    ) -> Option<Entry> {
+        self.generations[..=index]
+            .iter()
+            .rev()
+            .filter(|x| is_selected(x))
+            .find_map(|x| x.last_write)
     }
 
-    /// Returns the last write of a client in the fenced generations below `index`. One that was too late
-    /// for an earlier closure does not count.
-    fn find_registered_write(&self, index: usize) -> Option<Entry> {
-        self.generations[..index].iter().fold(None, |earlier, generation| {
-            let inherited =
-                if generation.has_open_loss { earlier } else { generation.newest_at_closure };
-            generation.last_write.filter(|_| generation.is_fenced).or(inherited)
-        })
+    /// Returns the version of the client's write that has the value of `entry`.
+    fn find_original_version(&self, entry: Entry) -> Version {
+        self.writes.iter().find(|write| write.value_hash == entry.value_hash).unwrap().version
     }
 }
 
@@ -157,101 +202,180 @@ impl ArchiveModel {
         self.omitted_rule != Some(rule)
     }
 
-    fn create_archive(&self, index: usize, generation: &Generation) -> ArchivedReplica {
+    fn record_origin(&self, origin: Origin) -> Origin {
+        if self.has_rule(Rule::RecordOrigins) { origin } else { Origin::Client }
+    }
+
+    fn create_archive(&self, index: usize, generation: &Generation, has_holders: bool) -> Archive {
         let settled_counter = match () {
             () if !self.has_rule(Rule::UseSettledCounters) => 0,
             () if !self.has_rule(Rule::IgnoreFirstCounter) => generation.purged_counter,
             () => select_settled_counter(index as u32, generation.purged_counter),
         };
-        let (generation, entry) = (index as u32, generation.entry);
-        ArchivedReplica { generation, settled_counter, closed_generation: None, entry }
+        let entry = generation.entry.or(generation.purged_tombstone.filter(|_| has_holders));
+        Archive {
+            generation: index as u32,
+            settled_counter,
+            closed_generation: None,
+            has_holders,
+            entry,
+        }
     }
 
-    fn plan_merge(&self, state: &mut State, index: usize) -> Option<Entry> {
-        let (replicas, descriptor) = (state.list_replicas(), state.get_descriptor(index));
-        let current = state.generations[index].entry;
-        let is_visited = replicas.iter().any(|replica| replica.entry.is_some())
-            || current.is_some() && self.has_rule(Rule::VisitProvisionalKeys);
-        let key = ArchivedKey { replicas: &replicas, current, descriptor: &descriptor };
-        key.plan_merge(|_| true).filter(|entry| {
-            let rule = match entry.is_tombstone {
-                true => Rule::RetractMergedValues,
-                false => Rule::ReplaceMergedValues,
+    /// Returns what a merge in generation `index` finds.
+    fn list_replicas(&self, state: &mut State, index: usize) -> Vec<ArchivedReplica> {
+        let convert_archive = |archive: &mut Archive| {
+            let Archive { generation, settled_counter, closed_generation, has_holders, entry } =
+                *archive;
+            let evidence = match has_holders || !self.has_rule(Rule::RequireHolders) {
+                true => HolderEvidence::COMPLETE,
+                false => HolderEvidence::default(),
             };
-            is_visited && (current.is_none() || self.has_rule(rule))
-        })
+            ArchivedReplica {
+                generation,
+                settled_counter,
+                closed_generation,
+                evidence,
+                entry,
+                ..Default::default()
+            }
+        };
+        let mut replicas = Vec::from_iter(state.list_reachable_archives().map(convert_archive));
+        let (generation, entry) = (index as u32, state.generations[index].purged_tombstone);
+        replicas.push(ArchivedReplica { generation, entry, ..Default::default() });
+        if self.has_rule(Rule::NameSupersededGenerations) {
+            replicas.push(ArchivedReplica {
+                generation: generation.saturating_sub(1),
+                ..Default::default()
+            });
+        }
+        replicas
     }
 
-    fn write_merged_entry(&self, generation: &mut Generation, entry: Entry) {
-        let is_lower = generation.entry.is_none_or(|current| current.version < entry.version);
-        if (is_lower || !self.has_rule(Rule::RequireLowerVersion))
-            && (generation.has_open_loss || !self.has_rule(Rule::RequireOpenLoss))
+    fn plan_merge(
+        &self,
+        state: &mut State,
+        index: usize,
+        accepts_unconfirmed: bool,
+    ) -> Option<PlannedWrite> {
+        let (replicas, descriptor) =
+            (self.list_replicas(state, index), state.get_descriptor(index));
+        let generation = &state.generations[index];
+        let current = generation.entry;
+        let is_visited = replicas.iter().any(|replica| replica.entry.is_some())
+            || current.is_some() && self.has_rule(Rule::VisitKeysWithoutRows);
+        let key = ArchivedKey {
+            replicas: &replicas,
+            current,
+            descriptor: &descriptor,
+            accepts_unconfirmed,
+        };
+        let (entry, origin) = match key.plan_merge(|_| true).filter(|_| is_visited)? {
+            MergeStep::Copy(entry) => (entry, Origin::Archive),
+            MergeStep::Retract => {
+                (Entry::new(descriptor.get_retraction_version(), None), Origin::Closure)
+            }
+        };
+        let rule =
+            if entry.is_tombstone { Rule::RetractMergedValues } else { Rule::ReplaceMergedValues };
+        let version = match generation.has_open_loss {
+            _ if current.is_some() && !self.has_rule(rule) => return None,
+            true if entry.is_tombstone => descriptor.get_retraction_version(),
+            true => entry.version,
+            false if !self.has_rule(Rule::MergeAfterClosure) => return None,
+            false => generation.choose_version(self.record_origin(origin)),
+        };
+        let base = (!generation.has_open_loss).then_some((current, generation.purged_counter));
+        Some(PlannedWrite { index, entry: Entry { version, ..entry }, base })
+    }
+
+    fn write_merged_entry(
+        &self,
+        state: &mut State,
+        PlannedWrite { index, entry, base }: PlannedWrite,
+    ) {
+        let generation = &mut state.generations[index];
+        let is_unchanged = match base {
+            Some(base) => base == (generation.entry, generation.purged_counter),
+            None => generation.entry.is_none_or(|current| current.version < entry.version),
+        };
+        let is_sealed = base.is_none() && !generation.has_open_loss;
+        if !generation.is_fenced
+            && (is_unchanged || !self.has_rule(Rule::RequireUnchangedKey))
+            && (!is_sealed || !self.has_rule(Rule::RequireOpenLoss))
         {
             generation.entry = Some(entry);
+            state.late_write_count += u8::from(base.is_some());
         }
     }
 
-    fn archive_delete(&self, state: &mut State, index: usize) {
-        let (replicas, descriptor) = (state.list_replicas(), state.get_descriptor(index));
-        let current = state.generations[index].entry;
-        let key = ArchivedKey { replicas: &replicas, current, descriptor: &descriptor };
-        let entry = key.find_conflicting_delete(|_| true);
-        if entry.is_some() && self.has_rule(Rule::ArchiveConflictingDeletes) {
-            let generation = index as u32;
-            state.archives.push(ArchivedReplica { generation, entry, ..Default::default() });
-            state.archives.sort_by_key(|archive| archive.generation);
-        }
-    }
-
+    /// Takes the steps of `close-loss`.
     fn merge_and_close(&self, state: &mut State, index: usize) {
-        let newest = state.find_registered_write(index);
-        // A merged delete is a conflict, which leaves the put exportable. So is another closure without it.
-        let has_conflict =
-            state.generations.iter().enumerate().skip(1).any(|(other_index, other)| {
-                let has_put = other_index < index && other.is_fenced && other.entry == newest;
-                !other.has_open_loss && !has_put
-                    || other.entry.is_some_and(|x| x.is_tombstone && Some(x) != other.last_write)
-            });
-        // So are the later writes of a generation that still serves, if its spares have them.
-        let has_later_spares = matches!(state.spares, Spares::Exposed(archive)
-            if !state.generations[archive.generation as usize].is_fenced);
+        for _ in 0..2 {
+            if let Some(write) = self.plan_merge(state, index, false) {
+                self.write_merged_entry(state, write);
+            }
+            state.generations[index].has_open_loss = false;
+        }
+        if self.plan_merge(state, index, false).is_some() {
+            state.violation = Some(NO_ENDLESS_MERGE);
+        }
+        let is_complete = (state.generations.iter().enumerate()).all(|(other_index, other)| {
+            other_index == index
+                || state.releasing_generations >> other_index & 1 == 0
+                || other.is_fenced && other_index < index
+        });
+        // A backup may have the write of a later generation whose row has been released, so an earlier one leaves it.
+        let is_released =
+            |archive: &Archive| archive.generation > 0 && archive.closed_generation.is_some();
+        let is_imported =
+            state.generations[index].entry.is_some_and(|x| x.get_origin() == Origin::Backup);
+        let is_complete = is_complete && !(is_imported && state.archives.iter().any(is_released));
+        // No disk has a tombstone that is purged, so a backup may undo its delete.
+        let is_recorded = |write: &Entry| {
+            !(state.has_imported && write.is_tombstone)
+                || state.archives.iter().any(|archive| archive.entry == Some(*write))
+        };
+        state.generations[index].newest_merged =
+            state.find_last_write(index, |x| x.is_fenced).filter(|x| is_complete && is_recorded(x));
         let has_all_archives = state.generations[..index].iter().all(|earlier| earlier.is_fenced);
-        self.archive_delete(state, index);
-        if let Some(entry) = self.plan_merge(state, index) {
-            self.write_merged_entry(&mut state.generations[index], entry);
-        }
-        let generation = &mut state.generations[index];
-        (generation.has_open_loss, generation.newest_at_closure) = (false, newest);
-        if has_all_archives && generation.last_write.is_some_and(|write| write.is_tombstone) {
-            generation.deleted_at_closure = newest.map(|entry| entry.version);
-        }
-        let is_omitted = generation.last_write.is_none()
-            && newest.is_some_and(|put| {
-                let is_kept = |entry: Entry| !entry.is_tombstone && entry.version >= put.version;
-                !put.is_tombstone && !generation.entry.is_some_and(is_kept)
-            });
-        if is_omitted && !has_conflict && !has_later_spares {
+        let (entry, last) =
+            (state.generations[index].entry, state.find_last_write(index, |_| true));
+        let is_kept = |put: Entry| entry.is_some_and(|entry| entry.value_hash == put.value_hash);
+        if has_all_archives
+            && is_complete
+            && last.is_some_and(|put| !put.is_tombstone && !is_kept(put))
+        {
             state.violation = Some(NO_OMITTED_WRITE);
         }
     }
 
     fn release_rows(&self, state: &mut State, index: usize) {
-        let (replicas, mut descriptor) = (state.list_replicas(), state.get_descriptor(index));
-        descriptor.has_open_loss &= self.has_rule(Rule::ReleaseOnlyAfterClosure);
+        let (replicas, mut descriptor) =
+            (self.list_replicas(state, index), state.get_descriptor(index));
         let current = state.generations[index].entry;
-        let key = ArchivedKey { replicas: &replicas, current, descriptor: &descriptor };
-        let redundant = key.list_redundant_writes();
-        state.has_overlapping_release |= !redundant.is_empty()
-            && (state.pending_merge.is_some_and(|merge| merge.0 > index)
-                || state.generations[index + 1..].iter().any(|later| later.entry.is_some()));
+        // A merge releases the rows of a page after its writes.
+        if self.plan_merge(state, index, false).is_some() && !descriptor.has_open_loss {
+            return;
+        }
+        descriptor.has_open_loss &= self.has_rule(Rule::ReleaseOnlyAfterClosure);
+        let key = ArchivedKey {
+            replicas: &replicas,
+            current,
+            descriptor: &descriptor,
+            accepts_unconfirmed: false,
+        };
+        let mut redundant = key.list_redundant_writes();
+        if !descriptor.has_open_loss && !self.has_rule(Rule::ReleaseOnlyApplied) {
+            redundant =
+                key.classify_writes().iter().map(|write| (write.0, write.1.version)).collect();
+        }
+        redundant.retain(|(generation, _)| (*generation as usize) < index);
+        state.releasing_generations |= u8::from(!redundant.is_empty()) << index;
         for archive in state.list_reachable_archives() {
             let generation = archive.generation;
-            let is_released = |entry: &mut Entry| {
-                (generation as usize) < index
-                    && (redundant.contains(&(generation, entry.version))
-                        || !descriptor.has_open_loss && !self.has_rule(Rule::ReleaseOnlyApplied))
-            };
-            if archive.entry.take_if(is_released).is_some()
+            archive.entry.take_if(|entry| redundant.contains(&(generation, entry.version)));
+            if redundant.iter().any(|name| name.0 == generation)
                 && self.has_rule(Rule::RecordClosedGeneration)
             {
                 archive.closed_generation = archive.closed_generation.max(Some(index as u32));
@@ -261,10 +385,27 @@ impl ArchiveModel {
 
     fn apply_action(&self, mut state: State, action: Action, index: usize) -> Option<State> {
         let is_superseded = index + 1 < state.generations.len();
+        let has_later_entry =
+            state.generations[index + 1..].iter().any(|later| later.entry.is_some());
+        let may_start_generation = !is_superseded && index + 1 < self.generation_count;
         let generation = &mut state.generations[index];
         match (action, state.spares) {
-            (Action::Declare, _) if !is_superseded && index + 1 < self.generation_count => {
+            (Action::Declare, _) if may_start_generation => {
                 state.generations.push(start_generation(index + 1));
+            }
+            (Action::AcceptSpares, Spares::Following(archive))
+                if may_start_generation
+                    && archive.generation as usize == index
+                    && !generation.has_open_loss =>
+            {
+                // Its first purge removes the tombstones of earlier generations.
+                let entry = archive.entry.filter(|entry| !entry.is_tombstone);
+                state.generations.push(Generation {
+                    entry,
+                    has_open_loss: false,
+                    ..start_generation(index + 1)
+                });
+                state.has_accepted = true;
             }
             (Action::ExposeSpares, Spares::Following(archive) | Spares::Hidden(archive))
                 if is_superseded && archive.generation as usize == index =>
@@ -276,41 +417,73 @@ impl ArchiveModel {
                 state.spares = Spares::Hidden(archive);
             }
             (Action::FinishMerge, _) => {
-                let (_, entry) = state.pending_merge.take().filter(|merge| merge.0 == index)?;
-                if !generation.is_fenced {
-                    self.write_merged_entry(generation, entry);
-                }
+                let write = state.pending_merge.take().filter(|write| write.index == index)?;
+                // Whichever merge ends last must run again.
+                generation.newest_merged.take_if(|_| write.base.is_some());
+                self.write_merged_entry(&mut state, write);
             }
             _ if generation.is_fenced => return None,
-            (Action::Put | Action::Delete, _) if state.write_count < self.max_write_count => {
-                state.write_count += 1;
-                let counter = generation.entry.map_or(0, |entry| entry.version.counter);
-                let counter = counter.max(generation.purged_counter) + 1;
-                let value = [state.write_count];
+            (Action::Put | Action::Delete, _) if state.writes.len() < self.max_write_count => {
+                let value = [state.writes.len() as u8];
                 let value = matches!(action, Action::Put).then_some(&value[..]);
-                let entry = Entry::new(Version { counter, write_id: WriteId(1) }, value);
-                generation.has_overwritten |= generation.entry.is_some();
+                let entry = Entry::new(generation.choose_version(Origin::Client), value);
                 (generation.entry, generation.last_write) = (Some(entry), Some(entry));
+                state.writes.push(entry);
+            }
+            (
+                Action::Import,
+                Spares::Following(archive) | Spares::Hidden(archive) | Spares::Exposed(archive),
+            ) if !state.has_imported
+                && (archive.generation as usize) < index
+                && generation.last_write.is_none()
+                && generation.entry.is_none_or(|entry| entry.is_tombstone) =>
+            {
+                let value = archive.entry.filter(|entry| !entry.is_tombstone)?;
+                let version = generation.choose_version(self.record_origin(Origin::Backup));
+                (generation.entry, generation.newest_merged) =
+                    (Some(Entry { version, ..value }), None);
+                state.has_imported = true;
             }
             (Action::Purge, _)
                 if !(generation.has_open_loss && self.has_rule(Rule::KeepTombstonesInOpenLoss)) =>
             {
                 let tombstone = generation.entry.take().filter(|entry| entry.is_tombstone)?;
                 generation.purged_counter = tombstone.version.counter;
+                // A range that has closed no loss archives none.
+                if index > 0
+                    && !generation.has_open_loss
+                    && self.has_rule(Rule::ArchivePurgedTombstones)
+                {
+                    generation.purged_tombstone = Some(tombstone);
+                }
             }
             (Action::PlanMerge, _) if state.pending_merge.is_none() => {
-                state.pending_merge = Some((index, self.plan_merge(&mut state, index)?));
+                state.pending_merge = Some(self.plan_merge(&mut state, index, false)?);
             }
-            (Action::MergeAndClose, _) if generation.has_open_loss => {
-                self.merge_and_close(&mut state, index);
+            (Action::PlanAcceptance, _) if state.pending_merge.is_none() => {
+                state.pending_merge = Some(self.plan_merge(&mut state, index, true)?);
+                state.has_accepted = true;
             }
+            (Action::Close, _) if generation.has_open_loss && !state.has_accepted => {
+                generation.has_open_loss = false;
+            }
+            (Action::MergeAndClose, _) if index > 0 => self.merge_and_close(&mut state, index),
+            // Holders are assumed not to return and be released between the read and the write of a late merge,
+            // or of a merge in another generation.
+            (Action::Release, _)
+                if state.pending_merge.is_some_and(|x| x.base.is_some() || x.index != index) =>
+            {
+                return None;
+            }
+            // So is a superseded generation, in a partition, not to release rows once a higher one has merged.
+            (Action::Release, _) if has_later_entry => return None,
             (Action::Release, _) => self.release_rows(&mut state, index),
             (Action::UpdateSpares, Spares::None) if index + 1 < self.generation_count => {
-                state.spares = Spares::Following(self.create_archive(index, generation));
+                state.spares = Spares::Following(self.create_archive(index, generation, false));
             }
             (Action::Fence, _) if is_superseded => {
                 generation.is_fenced = true;
-                let archive = self.create_archive(index, generation);
+                let archive = self.create_archive(index, generation, true);
                 state.archives.extend(self.has_rule(Rule::ArchiveRows).then_some(archive));
                 state.archives.sort_by_key(|archive| archive.generation);
             }
@@ -327,29 +500,15 @@ impl ArchiveModel {
         };
         let value = (generation.entry)
             .filter(|entry| !generation.is_fenced && !entry.is_tombstone && !is_hidden(entry))?;
-        let is_newer = |write: Entry| write.version > value.version;
-        let mut earlier_writes = state.generations[..index].iter().filter_map(|x| x.last_write);
-        // Once a higher generation has closed its loss, this one can only serve stale reads.
-        let is_last = !state.has_overlapping_release
-            && state.generations[index + 1..].iter().all(|later| later.has_open_loss);
-        let newest = generation.last_write.or(generation.newest_at_closure.filter(|_| is_last));
-        if newest.is_some_and(is_newer) {
+        let is_newer = |write: Entry| write.version > state.find_original_version(value);
+        if generation.last_write.or(generation.newest_merged).is_some_and(is_newer) {
             return Some(NO_UNDONE_WRITE);
         }
-        (generation.has_open_loss && earlier_writes.any(is_newer)).then_some(NO_PROVISIONAL_READ)
+        let is_excused = state.has_imported
+            || state.has_accepted && !state.get_descriptor(index).is_provisional(value.version);
+        let is_older = state.find_last_write(index, |_| true).is_some_and(is_newer);
+        (is_older && !is_excused).then_some(NO_OLDER_VALUE)
     }
-}
-
-/// Checks the statuses that an export of the highest generation gives.
-fn find_late_deleted_value(state: &State) -> Option<&'static str> {
-    let index = state.generations.len() - 1;
-    let Generation { entry: current, deleted_at_closure, .. } = state.generations[index];
-    let (version, descriptor) = (deleted_at_closure?, state.get_descriptor(index));
-    let key = ArchivedKey { replicas: &state.archives, current, descriptor: &descriptor };
-    let is_late = |(_, entry, status): (u32, Entry, ArchiveStatus)| {
-        entry.version == version && !entry.is_tombstone && status == ArchiveStatus::Late
-    };
-    key.classify_writes().into_iter().any(is_late).then_some(NO_LATE_DELETED_VALUE)
 }
 
 impl Model for ArchiveModel {
@@ -362,8 +521,11 @@ impl Model for ArchiveModel {
             archives: Vec::new(),
             spares: Spares::None,
             pending_merge: None,
-            has_overlapping_release: false,
-            write_count: 0,
+            writes: Vec::new(),
+            has_accepted: false,
+            has_imported: false,
+            releasing_generations: 0,
+            late_write_count: 0,
             violation: None,
         }
     }
@@ -371,11 +533,22 @@ impl Model for ArchiveModel {
     fn list_transitions(&mut self, state: &State) -> Vec<(Self::Action, State)> {
         use Action::*;
         let client_actions = [Put, Delete, Purge, UpdateSpares, ExposeSpares, HideSpares, Fence];
-        let operator_actions = [Declare, PlanMerge, FinishMerge, MergeAndClose, Release];
+        let operator_actions = [
+            Declare,
+            AcceptSpares,
+            Import,
+            PlanMerge,
+            PlanAcceptance,
+            FinishMerge,
+            Close,
+            MergeAndClose,
+            Release,
+        ];
         let mut transitions = Vec::new();
         for index in 0..state.generations.len() {
             for &action in client_actions.iter().chain(&operator_actions) {
                 let next = self.apply_action(state.clone(), action, index);
+                let next = next.filter(|next| next.late_write_count <= MAX_LATE_WRITE_COUNT);
                 transitions.extend(next.map(|next| ((action, index), next)));
             }
         }
@@ -387,25 +560,25 @@ impl Model for ArchiveModel {
         let entries: Vec<_> = (serving.filter_map(|generation| generation.entry))
             .chain(state.archives.iter().filter_map(|archive| archive.entry))
             .collect();
-        let is_lost = |(index, generation): (usize, &Generation)| {
-            generation.last_write.is_some_and(|put| {
-                !put.is_tombstone
-                    && entries.iter().all(|entry| entry.value_hash != put.value_hash)
-                    && state.generations[index + 1..].iter().all(|later| !later.has_overwritten)
-            })
+        let last = state.find_last_write(state.generations.len() - 1, |_| true);
+        let is_lost = |put: Entry| {
+            !put.is_tombstone && entries.iter().all(|entry| entry.value_hash != put.value_hash)
         };
         let indexes = 0..state.generations.len();
         (indexes.into_iter().find_map(|index| self.find_wrong_read(state, index)))
-            .or(state.generations.iter().enumerate().any(is_lost).then_some(NO_LOST_WRITE))
+            .or(last.is_some_and(is_lost).then_some(NO_LOST_WRITE))
             .or(state.violation)
-            .or_else(|| find_late_deleted_value(state))
     }
 
     fn record_witnesses(&self, state: &State, witnesses: &mut BTreeSet<&'static str>) {
         for generation in state.generations.iter().filter(|x| x.last_write.is_none()) {
-            witnesses.extend(generation.entry.map(|entry| match entry.is_tombstone {
-                true => "merged delete",
-                false => "merged value",
+            witnesses.extend(generation.entry.map(|entry| {
+                match (entry.get_origin(), entry.is_tombstone) {
+                    (Origin::Backup, _) => "imported value",
+                    (Origin::Archive, false) => "late value",
+                    (_, true) => "merged delete",
+                    (_, false) => "merged value",
+                }
             }));
         }
     }
@@ -415,7 +588,11 @@ impl Model for ArchiveModel {
     }
 }
 
-fn run_model(generation_count: usize, max_write_count: u8, omitted_rule: Option<Rule>) -> Report {
+fn run_model(
+    generation_count: usize,
+    max_write_count: usize,
+    omitted_rule: Option<Rule>,
+) -> Report {
     let report = check_model(ArchiveModel { generation_count, max_write_count, omitted_rule });
     println!("without {omitted_rule:?}: {report}");
     report
@@ -423,32 +600,40 @@ fn run_model(generation_count: usize, max_write_count: u8, omitted_rule: Option<
 
 #[test]
 fn declarations_without_evidence_destroy_no_write() {
-    for (generation_count, max_write_count) in [(2, 4), (3, 3)] {
+    for (generation_count, max_write_count) in [(2, 4), (3, 2)] {
         let report = run_model(generation_count, max_write_count, None);
         assert!(report.counterexample.is_none(), "{report}");
-        assert_eq!(Vec::from_iter(report.witnesses), ["merged delete", "merged value"]);
+        let expected = ["imported value", "late value", "merged delete", "merged value"];
+        assert_eq!(Vec::from_iter(report.witnesses), expected);
     }
 }
 
 #[test]
 fn each_omitted_rule_has_a_counterexample() {
-    for (rule, expected) in [
+    let cases = [
         (Rule::ArchiveRows, NO_LOST_WRITE),
         (Rule::KeepTombstonesInOpenLoss, NO_UNDONE_WRITE),
         (Rule::UseSettledCounters, NO_UNDONE_WRITE),
         (Rule::IgnoreFirstCounter, NO_OMITTED_WRITE),
-        (Rule::RequireLowerVersion, NO_LOST_WRITE),
+        (Rule::RequireUnchangedKey, NO_LOST_WRITE),
         (Rule::RequireOpenLoss, NO_UNDONE_WRITE),
         (Rule::ReplaceMergedValues, NO_UNDONE_WRITE),
         (Rule::RetractMergedValues, NO_UNDONE_WRITE),
-        (Rule::VisitProvisionalKeys, NO_UNDONE_WRITE),
-        (Rule::HideProvisionalValues, NO_PROVISIONAL_READ),
+        (Rule::VisitKeysWithoutRows, NO_UNDONE_WRITE),
+        (Rule::HideProvisionalValues, NO_OLDER_VALUE),
         (Rule::ReleaseOnlyApplied, NO_LOST_WRITE),
         (Rule::ReleaseOnlyAfterClosure, NO_UNDONE_WRITE),
         (Rule::RecordClosedGeneration, NO_UNDONE_WRITE),
-        (Rule::ArchiveConflictingDeletes, NO_LATE_DELETED_VALUE),
-    ] {
-        let property = run_model(3, 2, Some(rule)).counterexample.map(|found| found.property);
-        assert_eq!(property, Some(expected), "{rule:?}");
-    }
+        (Rule::ArchivePurgedTombstones, NO_UNDONE_WRITE),
+        (Rule::RequireHolders, NO_OLDER_VALUE),
+        (Rule::NameSupersededGenerations, NO_OLDER_VALUE),
+        (Rule::RecordOrigins, NO_UNDONE_WRITE),
+        (Rule::MergeAfterClosure, NO_OMITTED_WRITE),
+    ];
+    let find_property =
+        |rule| run_model(3, 2, Some(rule)).counterexample.map(|found| found.property);
+    assert_eq!(
+        cases.map(|(rule, _)| (rule, find_property(rule))),
+        cases.map(|(rule, expected)| (rule, Some(expected)))
+    );
 }

@@ -18,9 +18,9 @@ use crate::trace::{Span, SpanState, Trace, WaitPhase};
 
 /// The newest version of the frames and messages that this release speaks. A connection uses the
 /// highest version that both ends speak. `docs/design/wire-compatibility.md` has the rules.
-pub const WIRE_VERSION: u32 = 6;
+pub const WIRE_VERSION: u32 = 7;
 /// The oldest version that this release speaks. Raising it cuts off the peers that are older.
-pub const MIN_WIRE_VERSION: u32 = 6;
+pub const MIN_WIRE_VERSION: u32 = 7;
 
 /// Part of a [`CallError::Incompatible`] whose cause is the caller's revocation.
 pub const REVOKED_REASON: &str = "this peer or its invitation is revoked";

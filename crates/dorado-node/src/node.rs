@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use dorado_core::{Descriptor, Key, KeyInterval, PeerId, survey::RangeHealth};
+use dorado_core::{Descriptor, Key, KeyInterval, PeerId, archive::Origin, survey::RangeHealth};
 use dorado_net::{AccessError, Scope, Subject};
 use dorado_storage::StoreError;
 use futures::{
@@ -55,6 +55,12 @@ impl Node {
     /// Completes if the store fails in a way that this process cannot recover from. It should then exit.
     pub async fn wait_for_fatal_failure(&self) -> StoreError {
         self.supervisor.wait_for_fatal_failure().await
+    }
+
+    /// Returns a handle whose writes restore a backup. A merge replaces them with any newer archived write.
+    pub fn with_backup_origin(self) -> Node {
+        let authority = self.authority.as_ref().map(|x| Arc::new(x.with_origin(Origin::Backup)));
+        Node { authority, ..self }
     }
 
     /// Returns a handle of the same peer that writes with the credential `token`.
@@ -304,6 +310,10 @@ impl Node {
         let position = peer.ring.get_table().get_own_record().position.clone();
         let [spare_update_bytes, spare_copy_bytes] = peer.maintenance.get_spare_sent_bytes();
         let kept_spare_count = if peer.holder.is_leaving() { 0 } else { totals.spare_count };
+        let archive_count = match peer.holder.is_leaving() {
+            true => peer.holder.regions.list_archives_to_hand_off().map_or(1, |list| list.len()),
+            false => 0,
+        };
         let known_peer_count = peer.ring.get_table().get_ring().len() as u64;
         let (queued_request_count, overloaded_request_count) =
             peer.coordinator.work_queues.count_requests();
@@ -325,7 +335,7 @@ impl Node {
             request_sent_bytes: peer.rpc.sent_bytes.get_counts(),
             disk_bytes: usage.disk_bytes,
             range_count: totals.slot_count,
-            region_count: totals.region_count - kept_spare_count,
+            region_count: totals.region_count - kept_spare_count + archive_count as u64,
             is_leaving: peer.holder.is_leaving(),
             degraded_range_count,
             unreadable_range_count,

@@ -6,8 +6,9 @@ use dorado_core::{Descriptor, Key, KeyInterval, Version, loss::ClosedLoss};
 use dorado_net::{Scope, Subject};
 
 use crate::{
-    ArchiveMergeReport, ArchivedWritePage, LossDeclaration, LossDeclarationPage, MergeClosure,
-    Node, RequestError, UnavailablePage, WriteReceipt, coordinator::Authority, recovery::Recovery,
+    ArchiveMergeReport, ArchiveRestoreReport, ArchivedWrite, ArchivedWritePage, LossDeclaration,
+    LossDeclarationPage, MergeClosure, Node, RequestError, UnavailablePage, WriteReceipt,
+    coordinator::Authority, recovery::Recovery,
 };
 
 impl Node {
@@ -113,7 +114,7 @@ impl Node {
         self.start_recovery(timeout).list_archived_writes(interval).await
     }
 
-    /// Merges the first archived writes of `interval` into the ranges that have an open loss. Elsewhere it
+    /// Merges the first archived writes of `interval` into their ranges. Outside an open loss it then
     /// deletes the archived writes that the range has. Repeating it is harmless.
     pub async fn merge_archived_writes(
         &self,
@@ -123,8 +124,29 @@ impl Node {
     ) -> Result<ArchiveMergeReport, RequestError> {
         let authority = self.require_operator("merge archives")?;
         self.start_recovery(timeout)
-            .merge_archived_writes(interval, closure.as_ref(), authority)
+            .merge_archived_writes(interval, closure.as_ref(), false, authority)
             .await
+    }
+
+    /// Does the same with the unconfirmed writes too, as those of a backup.
+    pub async fn accept_archived_writes(
+        &self,
+        interval: KeyInterval,
+        timeout: Duration,
+    ) -> Result<ArchiveMergeReport, RequestError> {
+        let authority = self.require_operator("accept archives")?;
+        self.start_recovery(timeout).merge_archived_writes(interval, None, true, authority).await
+    }
+
+    /// Applies each of the exported `writes` that a merge would write, also if it has been discarded since.
+    pub async fn restore_archived_writes(
+        &self,
+        writes: Vec<ArchivedWrite>,
+        timeout: Duration,
+    ) -> Result<ArchiveRestoreReport, RequestError> {
+        let authority = self.require_operator("restore archived writes")?;
+        writes.iter().try_for_each(|write| write.key.validate())?;
+        self.start_recovery(timeout).restore_archived_writes(writes, authority).await
     }
 
     /// Deletes the archived writes with these `versions`, and returns how many it found.

@@ -32,12 +32,23 @@ pub struct ArchivedWritePage {
 /// The result of merging the first archived writes of an interval.
 #[derive(Clone, Debug, Default)]
 pub struct ArchiveMergeReport {
-    /// The values that were written to ranges with an open loss.
+    /// The values that were written to their ranges.
     pub merged_count: usize,
     /// The writes that stay archived although their range has no open loss.
     pub remaining_count: usize,
     /// The start of the next request. After a [`MergeClosure`] it may precede that of this one.
     pub next_key: Option<Key>,
+}
+
+/// The keys of a restore of exported writes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ArchiveRestoreReport {
+    /// Those that were written.
+    pub restored_count: usize,
+    /// Those that have the write or a later one, or whose write is unconfirmed.
+    pub skipped_count: usize,
+    /// Those that have expired.
+    pub expired_count: usize,
 }
 
 /// Lets a merge close the loss for the keys that it has merged, if the holders have no space for more.

@@ -8,7 +8,7 @@ use std::{net::SocketAddr, sync::Arc};
 
 use dorado_core::{
     Activity, Contact, Descriptor, HashInterval, Incarnation, KeyInterval, PeerId, Rectangle, Slot,
-    archive::Archive,
+    archive::{Archive, HolderEvidence},
     descriptor::EarlierHolder,
     descriptor_versions::decode_signed_descriptor,
     loss::ClosedLoss,
@@ -25,7 +25,7 @@ use crate::{
     holder::regions::{
         History, Lineage,
         metadata::get_region_record_name,
-        migration::{METADATA_VERSION, decode_region},
+        migration::{METADATA_VERSION, decode_archive, decode_region},
     },
     ring::{FormerHolders, SavedPosition, SavedState, SavedWitnesses},
     rpc::messages::PositionOrigin,
@@ -252,10 +252,17 @@ fn history_and_witnesses_keep_their_encodings() {
 
 #[test]
 fn archive_keeps_its_encoding() {
-    let rectangle = create_descriptor("a", Some("m"), Activity::Cold).get_rectangle();
-    let mut archive = Archive { generation: 3, rectangle, settled_counter: 300, released: None };
-    archive.record_release(&"b".into(), 1_799_334_000);
-    assert_pinned(METADATA_VERSION, "archive.bin", &archive);
+    let descriptor = create_descriptor("a", Some("m"), Activity::Cold);
+    let rectangle = descriptor.get_rectangle();
+    let mut archive =
+        Archive { generation: 3, rectangle, settled_counter: 300, ..Archive::default() };
+    archive.record_release(&KeyInterval::from_key(&"b".into()), 1_799_334_000);
+    assert_eq!(decode_archive(b"archive1/", &read_pinned(4, "archive.bin")).unwrap(), archive);
+
+    archive.record_purge(&KeyInterval::from_key(&"c".into()));
+    let evidence = HolderEvidence::new(&descriptor, Some((2, 7)));
+    let archive = Archive { evidence, next_generation: 5, copy_id: Some(9), ..archive };
+    assert_pinned(METADATA_VERSION, "archive-with-evidence.bin", &archive);
 }
 
 #[test]

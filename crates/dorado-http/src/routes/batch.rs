@@ -30,7 +30,7 @@ use crate::{
     request_memory::create_overload_error,
 };
 
-const BATCH_LIMIT: BodyLimit =
+pub(super) const BATCH_LIMIT: BodyLimit =
     BodyLimit { name: "batch", max_bytes: MAX_BATCH_BYTES, error_code: ErrorCode::BodyTooLarge };
 /// What one write counts for besides its body: its state, its rows in messages, and its result.
 const WRITE_OVERHEAD_BYTES: usize = 1536;
@@ -85,6 +85,10 @@ fn charge_keys<'a>(
 /// Apply up to 10,000 writes, not atomically
 #[utoipa::path(
     post, path = "/v1/batch", operation_id = "write_batch",
+    params((
+        "backup" = Option<bool>, Query,
+        description = "True if the values are from a backup, so that newer archived writes replace them",
+    )),
     request_body(
         description = "One write per line or frame, 32 MiB at most. `application/octet-stream` means lines.",
         content(
@@ -99,6 +103,7 @@ pub async fn handle_batch(node: Node, mut request: ApiRequest) -> ApiResult {
     let format = request.get_stream_format(header::CONTENT_TYPE);
     let body = request.body.read_to_end(BATCH_LIMIT, request.timeout).await?;
     let writes = parse_batch(body, format)?;
+    let node = if request.query.parse_flag("backup")? { node.with_backup_origin() } else { node };
     let scope = node.get_scope()?;
     writes.iter().try_for_each(|request| scope.check_write(&request.write.key))?;
     let charge = charge_keys(&request, writes.iter().map(|request| &request.write.key))?;

@@ -131,6 +131,7 @@ async fn responses_of_every_operation_match_the_description() {
         ("POST /v1/admin/loss-declaration?key=k", "", 409),
         ("POST /v1/admin/loss-declarations", "", 200),
         ("POST /v1/admin/archive/merge", "", 200),
+        ("POST /v1/admin/archive/restore", "[]", 200),
         ("POST /v1/admin/archive/discard", "[]", 200),
         ("POST /v1/admin/loss-closure", r#"{"start": "", "generation": 1, "unix_time_s": 9}"#, 409),
         (

@@ -2,22 +2,28 @@
 
 use std::sync::Arc;
 
-use dorado_core::Incarnation;
+use dorado_core::{Incarnation, archive::Origin};
 use dorado_net::{AccessCredential, AccessError, AuthorityProof, CredentialLimits, KeyId, Scope};
 
 use super::Coordinator;
 use crate::rpc::messages::AuthorityClaim;
 
 /// A verified credential, without its private key.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Authority {
     pub id: KeyId,
     pub scope: Scope,
     pub limits: CredentialLimits,
+    /// What the writes with this credential record as their origin.
+    pub origin: Origin,
     proof: AuthorityProof,
 }
 
 impl Authority {
+    pub fn with_origin(&self, origin: Origin) -> Authority {
+        Authority { origin, ..self.clone() }
+    }
+
     /// Returns the claim for a holder that has verified the proof.
     pub fn create_short_claim(&self) -> AuthorityClaim {
         AuthorityClaim::Id(self.id)
@@ -45,6 +51,7 @@ impl Coordinator {
                     id: proof.get_id(),
                     scope,
                     limits: proof.get_limits(),
+                    origin: Origin::Client,
                     proof,
                 });
                 self.authorities.lock().insert(token_hash, authority.clone());

@@ -213,6 +213,7 @@ impl Holder {
 
     /// Records that anti-entropy has reached all 14 holders at this epoch.
     pub fn handle_mark_settled(&self, range: &RangeId) -> Outcome<()> {
+        self.regions.archive_sealed_tombstones(range)?;
         self.regions.edit_region(range, Role::Synced, |transaction| {
             let sealed = transaction.region.descriptor.counters.sealed;
             transaction

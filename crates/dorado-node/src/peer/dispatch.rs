@@ -138,16 +138,20 @@ async fn dispatch_peer_request(peer: &Peer, request: PeerRequest) -> Outcome<Byt
         R::FindArchives(body) => serve_now(body, |body| {
             ring.learn_descriptors(&body.descriptors);
             let registered = peer.archive_registry.list_peers(&body.interval, rpc.runtime.now());
-            Ok((holder.regions.has_archive(&body.interval)?, registered))
+            Ok((holder.regions.find_archives(&body.interval)?, registered))
         }),
         R::RegisterArchive(body) => serve_now(body, |body| {
             peer.archive_registry.handle_registration(body, rpc.runtime.now(), &ring.timing);
             Ok(())
         }),
         R::ReadArchives(body) => serve_now(body, |body| holder.regions.handle_read_archives(body)),
-        R::ArchiveDeletes(body) => {
-            serve_request(body, |body| holder.regions.handle_archive_deletes(body))
+        R::ArchiveRows(body) => {
+            serve_request(body, |body| holder.regions.handle_archive_rows(body))
         }
+        R::StoreArchive(body) => serve_request(body, |body| match holder.is_leaving() {
+            true => Err(Refusal::Full),
+            false => holder.regions.handle_store_archive(body),
+        }),
         R::DiscardArchivedRows(body) => {
             serve_request(body, |body| holder.regions.handle_discard_archived_rows(body))
         }

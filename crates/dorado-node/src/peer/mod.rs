@@ -28,7 +28,7 @@ use crate::{
     maintenance::Maintenance,
     position_record::run_position_recorder,
     read_errors::run_quarantine_checks,
-    recovery::{ArchiveRegistry, run_archive_registration},
+    recovery::{ArchiveRegistry, run_archive_maintenance},
     ring::{DescriptorListener, Ring, StoredRing},
     rpc::{LocalPeer, Rpc},
 };
@@ -103,7 +103,11 @@ impl Peer {
             },
             peer.ring.clone().run_gossip(),
             futures::future::join4(
-                run_archive_registration(peer.ring.clone(), peer.coordinator.clone(), regions),
+                run_archive_maintenance(
+                    peer.ring.clone(),
+                    peer.coordinator.clone(),
+                    peer.holder.clone(),
+                ),
                 run_position_recorder(peer.clone(), environment.position_record.clone()),
                 peer.holder.clone().run_scrub(),
                 run_quarantine_checks(peer.clone()),

@@ -1,11 +1,11 @@
 //! Finds the peers that have archives of an interval, and reads their rows.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use dorado_core::{
-    Contact, Entry, Key, KeyInterval,
-    archive::ArchivedReplica,
+    Contact, Descriptor, Entry, Key, KeyInterval, PeerId, Rectangle,
+    archive::{Archive, ArchivedReplica},
     erasure::Decoder,
     quorum::SLOT_COUNT,
     recovery::{AbsentPeers, Obstacle},
@@ -18,7 +18,7 @@ use crate::{
     rpc::{
         Encoded, RpcError,
         messages::{
-            ArchiveDeletes, ArchivePage, ArchivedRow, ArchivedWriteName, DiscardArchivedRows,
+            ArchivePage, ArchiveState, ArchivedRow, ArchivedWriteName, DiscardArchivedRows,
             FindArchives, Message, PeerRequest, ReadArchives, Refusal,
         },
     },
@@ -28,17 +28,39 @@ use crate::{
 const MAX_SEARCHED_RANGE_COUNT: usize = 16;
 
 /// The peers that have archives of the first part of an interval.
+#[derive(Default)]
 pub(super) struct ArchiveSources {
     peers: Vec<Contact>,
+    archives: Vec<(PeerId, ArchiveState)>,
+    /// The ranges of that part that have a superseded generation, before the search.
+    pub descriptors: Vec<Arc<Descriptor>>,
     /// The end of that part.
     end: Option<Key>,
     /// The same, unless the part is the whole interval.
     pub next_key: Option<Key>,
 }
 
+impl ArchiveSources {
+    pub fn find_descriptor(&self, key: &Key) -> Option<&Descriptor> {
+        self.descriptors.iter().map(Arc::as_ref).find(|descriptor| descriptor.contains_key(key))
+    }
+
+    /// Iterates over the archives of `generation` that overlap `rectangle`, each with its peer.
+    pub fn list_archives(
+        &self,
+        generation: u32,
+        rectangle: &Rectangle,
+    ) -> impl Iterator<Item = (PeerId, &ArchiveState)> {
+        let archives = self.archives.iter().map(|(peer, state)| (*peer, state));
+        archives.filter(move |(_, x)| {
+            x.archive.generation == generation && x.archive.rectangle.overlaps(rectangle)
+        })
+    }
+}
+
 /// The first archived rows of an interval.
 pub(super) struct ArchiveInventory {
-    pages: Vec<ArchivePage>,
+    pages: Vec<(PeerId, ArchivePage)>,
     /// The key from which `pages` are incomplete.
     pub next_key: Option<Key>,
 }
@@ -52,15 +74,19 @@ fn create_peer_error(peer: Contact, error: Option<RpcError>) -> RequestError {
 }
 
 impl Recovery {
-    async fn call_peers<M: Message + Into<PeerRequest> + 'static>(
+    pub(super) async fn call_peers<M: Message + Into<PeerRequest> + 'static>(
         &self,
         peers: &[Contact],
         request: M,
+        class: TrafficClass,
     ) -> Vec<(Contact, Option<Result<M::Response, RpcError>>)> {
-        let (request, class) = (Encoded::for_peer(request), TrafficClass::Foreground);
+        let request = Encoded::for_peer(request);
         let call_peer = |&peer: &Contact| (peer, self.ring.call_peer(peer, &request, class, None));
-        let outcomes =
-            self.ring.collect_outcomes(peers.iter().map(call_peer).collect(), self.timeout);
+        let timeout = match class {
+            TrafficClass::Foreground => self.timeout,
+            _ => self.ring.timing.recovery_space_timeout,
+        };
+        let outcomes = self.ring.collect_outcomes(peers.iter().map(call_peer).collect(), timeout);
         peers.iter().copied().zip(outcomes.await).collect()
     }
 
@@ -73,7 +99,7 @@ impl Recovery {
     ) -> Vec<(Contact, Option<Result<<FindArchives as Message>::Response, RpcError>>)> {
         let (runtime, timing) = (&self.ring.runtime, &self.ring.timing);
         let deadline = runtime.now() + timing.recovery_space_timeout;
-        let mut outcomes = self.call_peers(peers, request.clone()).await;
+        let mut outcomes = self.call_peers(peers, request.clone(), TrafficClass::Foreground).await;
         while runtime.now() < deadline {
             let full = outcomes.extract_if(.., |(_, outcome)| {
                 matches!(outcome, Some(Err(RpcError::Refused(Refusal::Full))))
@@ -83,15 +109,15 @@ impl Recovery {
                 break;
             }
             runtime.sleep(timing.closure_poll_interval).await;
-            outcomes.extend(self.call_peers(&full_peers, request.clone()).await);
+            outcomes.extend(
+                self.call_peers(&full_peers, request.clone(), TrafficClass::Foreground).await,
+            );
         }
         outcomes
     }
 
-    /// Asks the holders of the first ranges of `interval`, every known peer, and then the peers that have
-    /// registered with any of those. A holder that has only just returned may still be reported dead, and
-    /// creates its archive only when it is shown the current descriptors.
-    pub(super) async fn find_archive_sources(
+    /// Returns the ranges of the first part of `interval`, without any archive.
+    async fn list_replaced_ranges(
         &self,
         interval: &KeyInterval,
     ) -> Result<ArchiveSources, RequestError> {
@@ -106,51 +132,89 @@ impl Recovery {
         let end = next_key.clone().or(interval.end.clone());
         let interval = KeyInterval { start: interval.start.clone(), end: end.clone() };
         page.ranges.retain(|range| range.rectangle.interval.overlaps(&interval));
-        let mut sources = ArchiveSources { peers: Vec::new(), end, next_key };
-        if page.ranges.is_empty() {
-            return Ok(sources);
-        }
-        let descriptors = Vec::from_iter(page.ranges.into_iter().map(|range| range.descriptor));
-        let known =
-            Vec::from_iter(self.ring.get_table().list_others().map(|record| record.contact));
-        let holders = descriptors.iter().flat_map(|descriptor| descriptor.list_members());
+        let descriptors = page.ranges.into_iter().map(|range| range.descriptor).collect();
+        Ok(ArchiveSources { descriptors, end, next_key, ..Default::default() })
+    }
+
+    /// Adds to `sources` the archives from `start` of its holders, of `known`, and of the peers that have registered
+    /// with any of those. Returns the absent peers that may have some.
+    async fn collect_archives(
+        &self,
+        sources: &mut ArchiveSources,
+        start: &Key,
+        known: Vec<Contact>,
+    ) -> AbsentPeers {
+        let interval = KeyInterval { start: start.clone(), end: sources.end.clone() };
+        let holders = sources.descriptors.iter().flat_map(|descriptor| descriptor.list_members());
         let mut unasked = Vec::from_iter(holders.chain(known).chain([self.ring.get_contact()]));
         let (mut asked, mut registered) = (BTreeSet::new(), BTreeSet::new());
         let mut absent = AbsentPeers::default();
-        while !unasked.is_empty() {
+        while !unasked.is_empty() && !sources.descriptors.is_empty() {
             unasked.retain(|peer| asked.insert(peer.id));
-            let (interval, descriptors) = (interval.clone(), descriptors.clone());
+            let (interval, descriptors) = (interval.clone(), sources.descriptors.clone());
             let outcomes =
                 self.wait_for_archives(&unasked, FindArchives { interval, descriptors }).await;
             unasked.clear();
             for (peer, outcome) in outcomes {
                 match outcome {
-                    Some(Ok((has_archive, others))) => {
-                        sources.peers.extend(has_archive.then_some(peer));
+                    Some(Ok((archives, others))) => {
+                        sources.peers.extend((!archives.is_empty()).then_some(peer));
+                        sources.archives.extend(archives.into_iter().map(|state| (peer.id, state)));
                         unasked.extend(others.into_iter().filter(|x| registered.insert(x.id)));
                     }
                     _ => _ = absent.take_response(peer, outcome),
                 }
             }
         }
-        // Any other absent peer is unlikely to have an archive, and its writes would stay exportable.
+        // Any other absent peer is unlikely to have an archive, and a later merge would find its writes.
         absent.peers.retain(|id, _| registered.contains(id) || !self.ring.is_suspected(*id));
+        absent
+    }
+
+    /// Finds the archives of the first ranges of `interval`, and asks every known peer. A holder that has only just
+    /// returned may still be reported dead, and creates its archive only when it is shown the current descriptors.
+    pub(super) async fn find_archive_sources(
+        &self,
+        interval: &KeyInterval,
+    ) -> Result<ArchiveSources, RequestError> {
+        let mut sources = self.list_replaced_ranges(interval).await?;
+        let known =
+            Vec::from_iter(self.ring.get_table().list_others().map(|record| record.contact));
+        let absent = self.collect_archives(&mut sources, &interval.start, known).await;
         let subject = format!("the archive of {interval:?}");
         self.check_obstacle(Obstacle { peers: absent, minimum_count: 1 }, subject).await?;
         Ok(sources)
     }
 
-    /// Returns the answers of all `sources` to `request`.
-    async fn call_sources<M: Message + Into<PeerRequest> + 'static>(
+    /// Finds the registered archives of all of `interval` whose peers answer.
+    pub(super) async fn survey_archives(
         &self,
-        sources: &ArchiveSources,
+        interval: &KeyInterval,
+    ) -> Result<ArchiveSources, RequestError> {
+        let mut sources = self.list_replaced_ranges(interval).await?;
+        while let Some(start) = sources.next_key.take() {
+            let next = self
+                .list_replaced_ranges(&KeyInterval { start, end: interval.end.clone() })
+                .await?;
+            sources.descriptors.extend(next.descriptors);
+            (sources.end, sources.next_key) = (next.end, next.next_key);
+        }
+        self.collect_archives(&mut sources, &interval.start, Vec::new()).await;
+        Ok(sources)
+    }
+
+    /// Returns the answers of all `peers` to `request`.
+    pub(super) async fn call_all_peers<M: Message + Into<PeerRequest> + 'static>(
+        &self,
+        peers: &[Contact],
         request: M,
+        class: TrafficClass,
     ) -> Result<Vec<M::Response>, RequestError> {
         let get_response = |(peer, outcome): (Contact, Option<Result<_, _>>)| match outcome {
             Some(Ok(response)) => Ok(response),
             _ => Err(create_peer_error(peer, outcome.and_then(Result::err))),
         };
-        self.call_peers(&sources.peers, request).await.into_iter().map(get_response).collect()
+        self.call_peers(peers, request, class).await.into_iter().map(get_response).collect()
     }
 
     pub(super) async fn read_archives(
@@ -158,30 +222,25 @@ impl Recovery {
         sources: &ArchiveSources,
         start: Key,
     ) -> Result<ArchiveInventory, RequestError> {
-        let request = ReadArchives(KeyInterval { start, end: sources.end.clone() });
+        let interval = KeyInterval { start, end: sources.end.clone() };
+        self.read_inventory(sources, interval, true, TrafficClass::Foreground).await
+    }
+
+    pub(super) async fn read_inventory(
+        &self,
+        sources: &ArchiveSources,
+        interval: KeyInterval,
+        has_data: bool,
+        class: TrafficClass,
+    ) -> Result<ArchiveInventory, RequestError> {
         let mut inventory = ArchiveInventory { pages: vec![], next_key: sources.next_key.clone() };
-        for (pages, next_key) in self.call_sources(sources, request).await? {
-            inventory.pages.extend(pages);
+        let responses =
+            self.call_all_peers(&sources.peers, ReadArchives { interval, has_data }, class).await?;
+        for (peer, (pages, next_key)) in sources.peers.iter().zip(responses) {
+            inventory.pages.extend(pages.into_iter().map(|page| (peer.id, page)));
             inventory.next_key = inventory.next_key.into_iter().chain(next_key).min();
         }
         Ok(inventory)
-    }
-
-    /// A full peer may refuse `deletes`, because the merge must go on to free its space.
-    pub(super) async fn archive_deletes(
-        &self,
-        sources: &ArchiveSources,
-        deletes: Vec<(Key, u32, Entry)>,
-    ) -> Result<(), RequestError> {
-        if deletes.is_empty() {
-            return Ok(());
-        }
-        for (peer, outcome) in self.call_peers(&sources.peers, ArchiveDeletes(deletes)).await {
-            if !matches!(outcome, Some(Ok(()) | Err(RpcError::Refused(Refusal::Full)))) {
-                return Err(create_peer_error(peer, outcome.and_then(Result::err)));
-            }
-        }
-        Ok(())
     }
 
     pub(super) async fn delete_archived_writes(
@@ -192,7 +251,9 @@ impl Recovery {
         if names.is_empty() {
             return Ok(());
         }
-        self.call_sources(sources, DiscardArchivedRows(names)).await.map(drop)
+        self.call_all_peers(&sources.peers, DiscardArchivedRows(names), TrafficClass::Foreground)
+            .await
+            .map(drop)
     }
 }
 
@@ -201,29 +262,68 @@ fn find_row<'a>(page: &'a ArchivePage, key: &Key) -> Option<&'a ArchivedRow> {
 }
 
 impl ArchiveInventory {
-    /// Returns the keys that have an archived entry.
-    pub fn list_keys(&self) -> BTreeSet<Key> {
-        let rows = self.pages.iter().flat_map(|page| &page.rows).filter(|row| {
-            row.entry.is_some() && self.next_key.as_ref().is_none_or(|end| row.key < *end)
-        });
-        rows.map(|row| row.key.clone()).collect()
+    fn list_pages(&self) -> impl Iterator<Item = &ArchivePage> {
+        self.pages.iter().map(|(_, page)| page)
     }
 
-    pub fn has_settled_archive(&self) -> bool {
-        self.pages.iter().any(|page| page.archive.settled_counter > 0)
+    fn select_keys(&self, is_selected: impl Fn(&Archive, &Key) -> bool) -> BTreeSet<Key> {
+        let rows = self.list_pages().flat_map(|page| page.rows.iter().map(move |row| (page, row)));
+        let rows = rows.filter(|(page, row)| {
+            row.entry.is_some()
+                && self.next_key.as_ref().is_none_or(|end| row.key < *end)
+                && is_selected(&page.archive, &row.key)
+        });
+        rows.map(|(_, row)| row.key.clone()).collect()
+    }
+
+    /// Returns the keys that have an archived entry.
+    pub fn list_keys(&self) -> BTreeSet<Key> {
+        self.select_keys(|_, _| true)
+    }
+
+    /// Does the same without the purged tombstones of the present generations.
+    pub fn list_superseded_keys(&self, sources: &ArchiveSources) -> BTreeSet<Key> {
+        self.select_keys(|archive, key| {
+            sources
+                .find_descriptor(key)
+                .is_some_and(|range| range.get_generation() != archive.generation)
+        })
+    }
+
+    /// Returns the highest settled counter, if an archive has one.
+    pub fn find_settled_counter(&self) -> Option<u64> {
+        self.list_pages()
+            .map(|page| page.archive.settled_counter)
+            .max()
+            .filter(|counter| *counter > 0)
+    }
+
+    /// Records in `archive` which rows of its generation these pages may lack.
+    pub fn add_releases(&self, archive: &mut Archive) {
+        for ArchivePage { archive: other, .. } in self.list_pages() {
+            if other.generation == archive.generation
+                && other.rectangle.overlaps(&archive.rectangle)
+            {
+                archive.add_source(&other.to_incomplete());
+            }
+        }
     }
 
     pub fn list_replicas(&self, key: &Key) -> Vec<ArchivedReplica> {
-        let pages = self.pages.iter().filter(|page| page.archive.rectangle.contains_key(key));
+        let pages = self.list_pages().filter(|page| page.archive.rectangle.contains_key(key));
         let get_entry = |page| find_row(page, key).and_then(|row| row.entry);
         pages.map(|page| page.archive.create_replica(key, get_entry(page))).collect()
+    }
+
+    /// Iterates over the rows of `key`, each with its peer.
+    pub fn list_rows(&self, key: &Key) -> impl Iterator<Item = (PeerId, &ArchivedRow)> {
+        self.pages.iter().filter_map(move |(peer, page)| Some((*peer, find_row(page, key)?)))
     }
 
     /// Returns `None` for a tombstone, or if the archives have too few fragments.
     pub fn decode_value(&self, decoder: &mut Decoder, key: &Key, entry: &Entry) -> Option<Bytes> {
         let mut fragments = [None; SLOT_COUNT];
-        let rows = self.pages.iter().filter_map(|page| find_row(page, key));
-        for (write_id, index, data) in rows.flat_map(|row| &row.fragments) {
+        for (write_id, index, data) in self.list_rows(key).flat_map(|(_, row)| &row.fragments) {
             if *write_id == entry.version.write_id {
                 fragments[usize::from(*index) % SLOT_COUNT] = Some(&data[..]);
             }

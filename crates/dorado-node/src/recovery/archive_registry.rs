@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use dorado_core::{Contact, Direction, KeyInterval, PeerId, timing::Timing};
+use dorado_core::{Contact, KeyInterval, PeerId, timing::Timing};
 use dorado_runtime::Instant;
 use parking_lot::Mutex;
 
@@ -47,26 +47,23 @@ impl ArchiveRegistry {
 }
 
 /// Registers this peer's archives once in each interval, and soon after it has created one.
-pub async fn run_archive_registration(
+pub(super) async fn run_archive_registration(
     ring: Arc<Ring>,
     coordinator: Arc<Coordinator>,
     regions: Arc<RegionStore>,
 ) {
     let Ring { runtime, timing, .. } = &*ring;
-    let (mut registered_bytes, mut due_time) = (0, runtime.now());
+    let (mut registered, mut due_time) = (Vec::new(), runtime.now());
     loop {
         runtime.sleep(timing.failure_timeout).await;
-        let archived_bytes = regions.get_archived_bytes();
-        if archived_bytes <= registered_bytes && runtime.now() < due_time {
-            continue;
+        if runtime.now() >= due_time {
+            (registered, due_time) =
+                (Vec::new(), runtime.now() + timing.archive_registration_interval);
         }
-        (registered_bytes, due_time) =
-            (archived_bytes, runtime.now() + timing.archive_registration_interval);
-        for (archive, has_rows) in regions.list_archive_states().unwrap_or_default() {
-            // Without rows, an archive matters only to the merge of an open loss.
-            let route = ring.get_directory().find_route(&archive.rectangle, Direction::Forward);
-            if has_rows || route.is_none_or(|route| route.descriptor.has_open_loss) {
-                register_interval(&ring, &coordinator, archive.rectangle.interval).await;
+        for interval in regions.list_archive_intervals().unwrap_or_default() {
+            if !registered.contains(&interval) {
+                register_interval(&ring, &coordinator, interval.clone()).await;
+                registered.push(interval);
             }
         }
     }

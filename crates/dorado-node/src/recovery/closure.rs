@@ -120,7 +120,10 @@ impl Recovery {
         while let Some(start) = next_key {
             let interval = KeyInterval { start, end: loss.interval.end.clone() };
             let (ranges, _) = self.list_generation(generation, &interval).await?;
-            let open = ranges.into_iter().filter(|range| range.descriptor.has_open_loss);
+            let is_closed = |RangeState { descriptor, .. }: &RangeState| {
+                descriptor.has_open_loss && descriptor.interval.start >= loss.interval.start
+            };
+            let open = ranges.into_iter().filter(is_closed);
             first_key = first_key.or(open.map(|range| range.rectangle.interval.start).min());
             next_key = self.record_closure(loss, generation, interval, true).await?;
         }
@@ -162,6 +165,8 @@ impl Recovery {
             open.retain(|RangeState { descriptor, .. }| {
                 descriptor.has_open_loss || !descriptor.has_closed_loss(loss)
             });
+            // Partitions split at different keys, and each has a closure of its own.
+            open.retain(|range| can_close(range) || !range.descriptor.is_partition());
             let Some(first) = open.first() else { return Ok(next_key) };
             if let Some(range) = open.iter().find(|range| !can_close(range)) {
                 return Err(RequestError::Rejected(format!(

@@ -116,6 +116,7 @@ impl Recovery {
         let descriptor = Arc::new(self.verify_descriptor(encoded, signature)?);
         self.coordinator.send_policy_to_holders(&descriptor).await?;
         if descriptor.get_generation() > 0 {
+            self.record_superseded_generations(&descriptor).await;
             let open_count = self.ring.offer_generation(descriptor.clone()).await;
             if !self.ring.knows_descriptor(&descriptor) {
                 return Err(RequestError::Unavailable(format!(

@@ -40,10 +40,16 @@ impl<'a> MergeWriter<'a> {
             let batch = &remaining[..self.batch_size.min(remaining.len())];
             let results =
                 coordinator.write_fixed_versions(batch.to_vec(), self.authority, *timeout).await;
+            // A key may expire during its merge.
+            let is_failed = |index: &usize| {
+                results[*index].is_err() && !self.recovery.is_key_expired(&batch[*index].0.key)
+            };
             let written = batch.iter().zip(&results).filter(|(_, result)| result.is_ok());
             let value_count = written.filter(|((write, _), _)| write.value.is_some()).count();
-            let failed_index = results.iter().take_while(|result| result.is_ok()).count();
-            let Some(error) = results.iter().find_map(|result| result.clone().err()) else {
+            let failure = (0..batch.len())
+                .find(is_failed)
+                .and_then(|index| Some((index, results[index].clone().err()?)));
+            let Some((failed_index, error)) = failure else {
                 self.merged_count += value_count;
                 (remaining, progress_time) = (&remaining[batch.len()..], ring.runtime.now());
                 self.batch_size = self.batch_size.max(2 * batch.len());

@@ -5,8 +5,11 @@
 //! decide what they mean. A peer only proposes a descriptor that has no predecessor. The root key must sign
 //! it, so no peer ever creates a range because it found none.
 
+mod archive_exports;
 mod archive_inventory;
+mod archive_maintenance;
 mod archive_registry;
+mod archived_keys;
 mod archives;
 mod cancellation;
 mod closure;
@@ -27,8 +30,8 @@ mod unknown_ranges;
 
 use std::{sync::Arc, time::Duration};
 
-pub use self::archive_registry::{ArchiveRegistry, run_archive_registration};
 use self::peer_checks::PeerStateCache;
+pub use self::{archive_maintenance::run_archive_maintenance, archive_registry::ArchiveRegistry};
 use crate::{
     coordinator::Coordinator,
     ring::{Ring, SilentAddressCache},

@@ -30,7 +30,7 @@ pub(super) fn find_key_span<T>(map: &BTreeMap<Key, T>) -> Option<KeyInterval> {
 
 impl Recovery {
     /// Reads the first page of each partition of `interval`, and returns what all of them cover, without
-    /// its records. Only an unreadable page counts as missing.
+    /// its values. Only an unreadable page counts as missing.
     async fn read_first_pages(
         &self,
         interval: &KeyInterval,
@@ -59,7 +59,7 @@ impl Recovery {
                     .read_charged_page(&request, account.map(Into::into), None)
                     .await;
                 // The other partitions may be waiting for the memory of these values.
-                page.iter_mut().for_each(|page| page.records = Vec::new());
+                page.iter_mut().filter(|_| !keys_only).for_each(|page| page.records = Vec::new());
                 (hashes, page)
             });
             for (hashes, page) in join_all(reads).await {
@@ -68,6 +68,7 @@ impl Recovery {
                     continue;
                 };
                 united.visited = united.visited.intersect(&page.visited);
+                united.records.extend(page.records);
                 united.unavailable.extend(page.unavailable);
                 united.provisional_keys.extend(page.provisional_keys);
                 let missing = page.missing.into_iter();
@@ -92,10 +93,11 @@ impl Recovery {
         Ok(UnavailablePage { entries, unreadable, next_key })
     }
 
-    /// Returns the keys of `interval` that have a merged value in an open loss.
-    pub(super) async fn list_provisional_keys(
+    /// Returns the keys of `interval` that have a merged value in an open loss, or a value that `is_selected`.
+    pub(super) async fn list_recovered_keys(
         &self,
         interval: KeyInterval,
+        is_selected: impl Fn(&Key, Version) -> bool,
     ) -> Result<Vec<Key>, RequestError> {
         let (mut keys, mut remainder) = (Vec::new(), Some(interval));
         while let Some(interval) = remainder {
@@ -104,6 +106,9 @@ impl Recovery {
                 return Err(RequestError::Unavailable(gap.reason));
             }
             keys.extend(page.provisional_keys);
+            keys.extend(
+                page.records.into_iter().filter(|x| is_selected(&x.key, x.version)).map(|x| x.key),
+            );
             remainder = interval.get_remainder(&page.visited, Direction::Forward);
         }
         Ok(keys)
@@ -127,6 +132,7 @@ impl Recovery {
         self.record_lost_key(&key).await?;
         let version = self.choose_tombstone_version(&key, record.version);
         self.require_unavailable_version(&key, record.version).await?;
+        self.archive_values(vec![(key.clone(), record.version)]).await;
         self.coordinator.write_tombstone(key, version, authority, self.timeout).await
     }
 
@@ -184,6 +190,10 @@ impl Recovery {
             };
             let lost = self.find_lost_values(span, is_candidate).await?;
             candidates.retain(|key, _| lost.contains_key(key));
+            self.archive_values(
+                candidates.iter().map(|(key, (version, _))| (key.clone(), *version)).collect(),
+            )
+            .await;
             let mut writes = Vec::new();
             for (key, (unavailable, version)) in std::mem::take(&mut candidates) {
                 writes.push(async move {
@@ -216,13 +226,16 @@ impl Recovery {
     fn choose_tombstone_version(&self, key: &Key, unavailable: Version) -> Version {
         let route =
             self.ring.get_directory().find_route(&Rectangle::from_key(key), Direction::Forward);
+        let is_inherited =
+            route.as_ref().is_some_and(|route| route.descriptor.is_inherited(unavailable));
         let sealed_counter = route.map_or(0, |route| route.descriptor.counters.sealed);
         let Version { counter, write_id } = unavailable;
         match write_id.0.checked_add(1).filter(|_| counter > sealed_counter) {
             Some(next_id) => Version { counter, write_id: WriteId(next_id) },
             None => Version {
                 counter: counter.max(sealed_counter).saturating_add(1),
-                write_id: WriteId(1),
+                // A value of this generation is later than every archived one, and so is its tombstone.
+                write_id: if is_inherited { WriteId::CLOSURE } else { WriteId(2) },
             },
         }
     }

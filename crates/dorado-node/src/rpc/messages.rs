@@ -186,7 +186,7 @@ define_requests!(PeerRequest {
     ReadCutoffs -> Cutoffs,
     ReadCensus -> (Census, Duration),
     CollectCensus -> Census,
-    FindArchives -> (bool, Vec<Contact>),
+    FindArchives -> (Vec<ArchiveState>, Vec<Contact>),
     ReadArchives -> (Vec<ArchivePage>, Option<Key>),
     DiscardArchivedRows -> (),
     RegisterArchive -> (),
@@ -194,7 +194,8 @@ define_requests!(PeerRequest {
     CheckOffer -> bool,
     CollectRoster -> Roster,
     FetchBlock -> BlockFragments,
-    ArchiveDeletes -> (),
+    ArchiveRows -> (),
+    StoreArchive -> (),
 });
 
 define_requests!(RangeRequest {
@@ -313,7 +314,7 @@ pub struct RegisterArchive {
     pub interval: KeyInterval,
 }
 
-/// Asks whether a peer has an archive that overlaps `interval`, once it has adopted `descriptors`, and
+/// Asks for a peer's archives that overlap `interval`, once it has adopted `descriptors`, and
 /// which other peers have registered one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindArchives {
@@ -321,9 +322,20 @@ pub struct FindArchives {
     pub descriptors: Vec<Arc<Descriptor>>,
 }
 
-/// Asks for the first archived rows in this interval, and for the key from which they are incomplete.
+/// One archive of a peer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ArchiveState {
+    pub archive: dorado_core::archive::Archive,
+    pub has_rows: bool,
+}
+
+/// Asks for the first archived rows in `interval`, and for the key from which they are incomplete.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct ReadArchives(pub KeyInterval);
+pub struct ReadArchives {
+    pub interval: KeyInterval,
+    /// False to leave the data of the fragments empty.
+    pub has_data: bool,
+}
 
 /// Rows of one peer's archive, in key order.
 #[derive(Debug, Serialize, Deserialize)]
@@ -340,9 +352,17 @@ pub struct ArchivedRow {
     pub fragments: Vec<(WriteId, u8, Bytes)>,
 }
 
-/// Stores each tombstone under its generation, if an archive of an earlier generation covers its key.
+/// Copies each key's row to an archive if its entry has that version, before recovery deletes the key.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct ArchiveDeletes(pub Vec<(Key, u32, Entry)>);
+pub struct ArchiveRows(pub Vec<(Key, dorado_core::Version)>);
+
+/// Adds rows to an archive that has a `copy_id`, and replaces its record.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StoreArchive {
+    pub page: Box<ArchivePage>,
+    /// True for the archive of a peer that leaves, which may use the space for repair.
+    pub is_handoff: bool,
+}
 
 /// Deletes the entries and fragments of archived writes.
 #[derive(Debug, Serialize, Deserialize)]

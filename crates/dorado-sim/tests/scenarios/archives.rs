@@ -2,10 +2,13 @@
 //!
 //! Both sides of a partition serve the range, so the requests here stay out of the history.
 
+mod departures;
+mod late_returns;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use dorado_core::loss::ClosedLoss;
-use dorado_node::{ArchiveStatus, Condition, MergeClosure, Node, WriteRequest};
+use dorado_node::{ArchiveStatus, ArchivedWrite, Condition, MergeClosure, Node, WriteRequest};
 use dorado_sim::Fill;
 use futures::future::join;
 
@@ -56,6 +59,16 @@ pub async fn merge_and_close(cluster: &Cluster, peer: usize, generation: u32) {
     cluster.merge_archives_with_closure(peer, KeyInterval::default(), Some(closure)).await.unwrap();
     close_loss(cluster, peer, generation).await;
     cluster.merge_archives(peer, KeyInterval::default()).await.unwrap();
+}
+
+/// Takes the last step of `dorado network accept-restore`, and returns the number of merged values.
+async fn accept_archives(cluster: &Cluster, peer: usize) -> usize {
+    let accept = async |node: Node| {
+        node.with_force(true).accept_archived_writes(KeyInterval::default(), STEP_TIMEOUT).await
+    };
+    let report = cluster.run_request(peer, "accept", accept).await.unwrap();
+    assert_eq!(report.next_key, None);
+    report.merged_count
 }
 
 /// Returns the key, status and value of each archived write.
@@ -264,14 +277,14 @@ fn archived_write_is_discarded_only_by_its_name_after_the_closure() {
 }
 
 #[test]
-fn archive_that_is_found_after_the_closure_is_exported_and_not_merged() {
+fn archive_that_is_found_after_the_closure_is_late_until_the_next_merge() {
     run_outside_history(build_options(1000), async |cluster| {
         let peer = fork_range(cluster).await;
         close_loss(cluster, peer, 1).await;
-        cluster.merge_archives(peer, KeyInterval::default()).await.unwrap();
         assert_values(cluster, peer, &[("before", None)]).await;
         let expected = ("before".into(), ArchiveStatus::Late, "before".into());
         assert_eq!(export_archives(cluster, peer).await[0], expected);
+        assert_both_sides_are_merged(cluster, peer).await;
     });
 }
 
@@ -301,9 +314,9 @@ fn value_that_a_later_generation_has_deleted_stays_a_conflict_after_the_purge() 
     });
 }
 
-/// Stops the spares of a range, changes its keys, stops its holders too, and declares it lost. The tombstone
+/// Stops the spares of a range, changes its keys, and stops its holders too. The tombstone
 /// of `purged` is purged before that. Returns the spares, the holders and 14 new peers.
-async fn declare_loss_with_outdated_spares(cluster: &Cluster) -> [Vec<usize>; 3] {
+async fn stop_range_with_outdated_spares(cluster: &Cluster) -> [Vec<usize>; 3] {
     let (holders, spares) = start_range(cluster, 28).await;
     for key in ["overwritten", "purged", "deleted"] {
         write_value(cluster, holders[0], key, Some("before")).await;
@@ -325,6 +338,12 @@ async fn declare_loss_with_outdated_spares(cluster: &Cluster) -> [Vec<usize>; 3]
     cluster.sleep(20 * FAILURE_TIMEOUT).await;
     kill_peers(cluster, &holders[..1]);
     cluster.sleep(20 * FAILURE_TIMEOUT).await;
+    [spares, holders, added]
+}
+
+/// Does the same, and declares the range lost.
+async fn declare_loss_with_outdated_spares(cluster: &Cluster) -> [Vec<usize>; 3] {
+    let [spares, holders, added] = stop_range_with_outdated_spares(cluster).await;
     declare_loss(cluster, added[0], 1, true).await;
     [spares, holders, added]
 }
@@ -368,7 +387,7 @@ fn later_archive_retracts_an_earlier_merge() {
         let [spares, holders, added] = declare_loss_with_outdated_spares(cluster).await;
         start_peers(cluster, &spares);
         cluster.sleep(STEP_TIMEOUT / 2).await;
-        assert_eq!(cluster.merge_archives(added[0], KeyInterval::default()).await, Ok(6));
+        assert_eq!(accept_archives(cluster, added[0]).await, 6);
         let error = read_value(cluster, added[0], "overwritten").await.unwrap_err();
         assert!(error.contains("declared"), "{error}");
         spares.iter().for_each(|&peer| cluster.get_node(peer).unwrap().set_leaving(true));
@@ -413,7 +432,7 @@ fn acknowledgement_of_an_equal_value_does_not_rest_on_a_merged_one() {
         let [spares, holders, added] = declare_loss_with_outdated_spares(cluster).await;
         start_peers(cluster, &spares);
         cluster.sleep(STEP_TIMEOUT / 2).await;
-        cluster.merge_archives(added[0], KeyInterval::default()).await.unwrap();
+        accept_archives(cluster, added[0]).await;
         let upload = async |node: Node| {
             node.write_unless_occupied("deleted".into(), &"before".into(), STEP_TIMEOUT).await
         };

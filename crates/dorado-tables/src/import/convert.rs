@@ -121,6 +121,7 @@ impl<'a> Converter<'a> {
             .chain(note_warning)
             .chain(comment_warning);
         Ok(FileSummary {
+            is_backup: false,
             warnings: warnings.collect(),
             unknown_names: self.layout.unknown_names,
             layout: self.layout.description,

@@ -172,6 +172,8 @@ pub struct FileSummary {
     pub warnings: Vec<String>,
     /// The names in `units`, `column_decimal_marks` and `ignored_columns` that match no column.
     pub unknown_names: Vec<String>,
+    /// True for an export that is restored as it was stored.
+    pub is_backup: bool,
 }
 
 /// What the earlier files of one import have shown.

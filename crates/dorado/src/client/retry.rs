@@ -54,6 +54,7 @@ pub struct RetryingClient {
     target: Target,
     client: Arc<Mutex<Client>>,
     failed_addresses: Arc<Mutex<Vec<SocketAddr>>>,
+    is_backup: bool,
 }
 
 impl RetryingClient {
@@ -62,12 +63,22 @@ impl RetryingClient {
             target: target.clone(),
             client: Arc::new(target.connect().await?.into()),
             failed_addresses: Arc::default(),
+            is_backup: false,
         })
+    }
+
+    /// See [`Client::with_backup_origin`].
+    pub fn with_backup_origin(self, is_backup: bool) -> RetryingClient {
+        RetryingClient { is_backup, ..self }
     }
 
     /// Returns the client of the selected peer.
     pub fn get_client(&self) -> Client {
-        self.client.lock().unwrap_or_else(PoisonError::into_inner).clone()
+        self.client
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .clone()
+            .with_backup_origin(self.is_backup)
     }
 
     /// Waits, and selects a peer. Returns false at once if `attempt_index` was the last attempt.

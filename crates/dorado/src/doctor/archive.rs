@@ -53,8 +53,8 @@ pub async fn check_archives(client: &Client, survey: &RangePage) -> Option<Findi
         }
         Err(error) => format!("the archives of earlier generations cannot be listed: {error}"),
     };
-    let advice = "The operator can save them with `dorado network export-archive`, and free their \
-                  space with `dorado network discard-archive`.";
+    let advice = "The operator must run `dorado network close-loss` to merge them, and can then save \
+                  the others with `dorado network export-archive`, and free their space with `dorado network discard-archive`.";
     Some(Finding::warning("archive", summary, advice))
 }
 

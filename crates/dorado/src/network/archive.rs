@@ -1,18 +1,19 @@
-//! `dorado network export-archive`, `restore-archive` and `discard-archive`, and the merge of `close-loss`.
+//! `dorado network export-archive`, `restore-archive` and `discard-archive`, and the merges of `close-loss` and `accept-restore`.
 
 use std::{fs::File, io::BufReader, path::Path};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use dorado_client::{
-    ArchivedWrite, ArchivedWriteName, Client, ClientError, MergeClosure, Precondition,
+    ArchivedWrite, ArchivedWriteName, Client, ClientError, MergeClosure, RestoreReceipt,
 };
 use dorado_core::{Key, KeyInterval};
-use futures::{StreamExt, TryStreamExt, stream};
 
 use super::print_json_line;
+use crate::terminal::{check_input_is_terminal, read_answer};
 
-/// The writes that are in flight together.
-const CONCURRENT_WRITE_COUNT: usize = 16;
+/// The limits after which a request of a restore takes no further line.
+const MAX_RESTORED_LINE_COUNT: usize = 1000;
+const MAX_RESTORED_BYTES: usize = 1 << 20;
 /// The names in one request. With the longest keys, fully escaped, they fit in a body of 64 KiB.
 const MAX_NAME_COUNT: usize = 10;
 
@@ -39,59 +40,41 @@ pub async fn export_archive(client: &Client, interval: &KeyInterval) -> anyhow::
     Ok(())
 }
 
-#[derive(PartialEq)]
-enum RestoreOutcome {
-    Written,
-    HasLaterWrite,
-    Expired,
-}
-
-/// Applies `write`, unless its key has a later value.
-async fn restore_write(client: &Client, write: ArchivedWrite) -> anyhow::Result<RestoreOutcome> {
-    let ArchivedWrite { key, version, value, .. } = write;
-    let value = (value.map(|value| base64_simd::STANDARD.decode_to_vec(value)).transpose())
-        .with_context(|| format!("the value of key {key:?} is not base64"))?;
-    let context = || format!("cannot write key {key:?}");
-    let current = client.read_bases(vec![key.clone()]).await.with_context(context)?.remove(0);
-    // Versions have a fixed length, so they compare as text.
-    let precondition = match current.has_value {
-        false => Precondition::IsAbsent,
-        true if current.base < version => Precondition::HasVersion(current.base),
-        true => return Ok(RestoreOutcome::HasLaterWrite),
-    };
-    let result = match value {
-        Some(value) => client.put_if(&key, value, &precondition).await,
-        None => client.delete_if(&key, &precondition).await,
-    };
-    match result {
-        Ok(_) => Ok(RestoreOutcome::Written),
-        Err(error) if error.is_precondition_failure() => Ok(RestoreOutcome::HasLaterWrite),
-        Err(error) if error.get_status() == Some(409) => Ok(RestoreOutcome::Expired),
-        Err(error) => Err(error).with_context(context),
-    }
-}
-
-/// Applies each `late` write in `path` that is a delete or has its value.
+/// Applies each write in `path` that is the newest of its key. The peer decides that, because the status in
+/// the file may be outdated.
 pub async fn restore_archive(client: &Client, path: &Path) -> anyhow::Result<()> {
-    let writes = read_lines(path)?.filter(|write| {
-        let Ok(write) = write else { return true };
-        write.status == "late" && (write.deleted || write.value.is_some())
-    });
-    let restores = stream::iter(writes).map(async |write| restore_write(client, write?).await);
-    let outcomes: Vec<_> = restores.buffer_unordered(CONCURRENT_WRITE_COUNT).try_collect().await?;
-    let count_outcomes = |expected| outcomes.iter().filter(|outcome| **outcome == expected).count();
+    let mut lines = read_lines(path)?.peekable();
+    let (mut batch, mut batch_bytes, mut total) = (Vec::new(), 0, RestoreReceipt::default());
+    while let Some(write) = lines.next().transpose()? {
+        if write.deleted || write.value.is_some() {
+            batch_bytes += write.key.len() + write.value.as_ref().map_or(0, String::len);
+            batch.push(write);
+        }
+        if lines.peek().is_none()
+            || batch.len() == MAX_RESTORED_LINE_COUNT
+            || batch_bytes >= MAX_RESTORED_BYTES
+        {
+            let receipt = client.restore_archived_writes(&batch).await?;
+            total.restored_count += receipt.restored_count;
+            total.skipped_count += receipt.skipped_count;
+            total.expired_count += receipt.expired_count;
+            (batch, batch_bytes) = (Vec::new(), 0);
+        }
+    }
     println!(
-        "Restored {} writes. {} keys have a later one, and {} have expired.",
-        count_outcomes(RestoreOutcome::Written),
-        count_outcomes(RestoreOutcome::HasLaterWrite),
-        count_outcomes(RestoreOutcome::Expired)
+        "Restored {} writes. {} keys have that write, a later one or an unconfirmed one, and {} have expired.",
+        total.restored_count, total.skipped_count, total.expired_count
     );
     Ok(())
 }
 
 /// Returns true if the export lacks a value that neither the range has nor its own generation has replaced.
+/// So it does for an unconfirmed write, which only the archives can show to be the last.
 fn is_value_unsaved(write: &ArchivedWrite) -> bool {
-    !write.deleted && write.value.is_none() && !["applied", "superseded"].contains(&&*write.status)
+    write.status == "unconfirmed"
+        || !write.deleted
+            && write.value.is_none()
+            && !["applied", "superseded"].contains(&&*write.status)
 }
 
 /// Deletes the archived writes that the JSON lines in `path` name. A malformed file deletes nothing. Unless
@@ -113,8 +96,8 @@ pub async fn discard_archive(client: &Client, path: &Path, is_forced: bool) -> a
     println!("Discarded {discarded_count} of the {} named writes.", names.len() + kept_count);
     if kept_count > 0 {
         println!(
-            "Kept {kept_count} writes whose values the file lacks. Export them again when more peers \
-             have returned, or pass --force to give them up."
+            "Kept {kept_count} writes that are unconfirmed, or whose values the file lacks. Run \
+             `dorado network close-loss` again when more peers have returned, or pass --force to give them up."
         );
     }
     Ok(())
@@ -137,4 +120,62 @@ pub async fn merge_archives(
         next_key = page.next_key;
     }
     Ok((merged_count, remaining_count))
+}
+
+/// Returns the first key of `interval` whose archived value is unconfirmed and decodable.
+async fn find_unconfirmed_key(
+    client: &Client,
+    interval: &KeyInterval,
+) -> Result<Option<String>, ClientError> {
+    let end = interval.end.as_ref().map(Key::to_string);
+    let mut next_key = Some(interval.start.to_string());
+    while let Some(start) = next_key {
+        let page = client.list_archived_writes(&start, end.as_deref()).await?;
+        let mut writes = page.writes.into_iter();
+        if let Some(write) =
+            writes.find(|write| write.status == "unconfirmed" && write.value.is_some())
+        {
+            return Ok(Some(write.key));
+        }
+        next_key = page.next_key;
+    }
+    Ok(None)
+}
+
+/// Merges the unconfirmed writes of `interval` if `is_forced`, as those of spares and backups that returned after
+/// a declaration. Asks first, unless `is_confirmed`.
+pub async fn accept_archives(
+    client: &Client,
+    interval: &KeyInterval,
+    is_forced: bool,
+    is_confirmed: bool,
+) -> anyhow::Result<()> {
+    let mut next_key = find_unconfirmed_key(client, interval).await.unwrap_or_else(|error| {
+        // A range that is still to be declared lost cannot be read.
+        eprintln!("warning: the archives of earlier losses were not examined: {error}");
+        None
+    });
+    let Some(key) = &next_key else { return Ok(()) };
+    println!(
+        "Archives have unconfirmed values, such as that of {key:?}: holders that have not returned may have \
+         overwritten or deleted them."
+    );
+    if !is_forced {
+        println!(
+            "Start those holders and run `dorado network close-loss`, or pass --force to accept the values."
+        );
+        return Ok(());
+    }
+    if !is_confirmed {
+        check_input_is_terminal()?;
+        let answer = read_answer("Type \"yes\" to accept the archived values:")?;
+        ensure!(answer == "yes", "not confirmed; no archived value was accepted");
+    }
+    let (end, mut merged_count) = (interval.end.as_ref().map(Key::to_string), 0);
+    while let Some(start) = next_key {
+        let page = client.accept_archived_writes(&start, end.as_deref()).await?;
+        (next_key, merged_count) = (page.next_key, merged_count + page.merged_count);
+    }
+    println!("Accepted {merged_count} archived values.");
+    Ok(())
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, pin::pin};
 use anyhow::{Context, ensure};
 use dorado_client::{Client, ClientError, LossClosure, MergeClosure, RangeState, Timestamp};
 use dorado_core::{
-    Key, KeyInterval,
+    KeyInterval,
     quorum::{READ_QUORUM, SLOT_COUNT},
 };
 use futures::{StreamExt, TryStreamExt, stream};
@@ -54,8 +54,8 @@ pub async fn close_loss(
     }
     if !losses.is_empty() {
         confirm_losses(&losses, is_confirmed)?;
-        let ranges: Vec<_> = losses.iter().map(|loss| loss.range.clone()).collect();
-        close_losses(client, losses, interval.start, merges_archives).await?;
+        let ranges: Vec<_> = losses.iter().map(|loss| loss.range.intersect(&interval)).collect();
+        close_losses(client, losses, &interval, merges_archives).await?;
         let listings = stream::iter(ranges).map(|range| list_losses(client, range, key.is_some()));
         let listings: Vec<_> = listings.buffered(CONCURRENT_RANGE_COUNT).try_collect().await?;
         ensure!(
@@ -66,10 +66,9 @@ pub async fn close_loss(
     } else if unreadable_count == 0 {
         println!("No loss is open.");
         if merges_archives && key.is_none() {
-            // An earlier run may have stopped between its closure and its last merge.
-            merge_archives(client, &interval, None)
-                .await
-                .context("cannot finish an earlier merge")?;
+            // Peers may have returned since the closure, or an earlier run may have stopped after it.
+            let counts = merge_archives(client, &interval, None).await;
+            print_merge_counts(counts.context("cannot merge the archives of earlier losses")?);
         }
     }
     ensure!(
@@ -212,11 +211,11 @@ async fn record_closures(
 }
 
 /// Merges and closes the declared losses in key order, so that the archives of each make space for the
-/// next. The search for `losses` began at `first_key`.
+/// next. It then merges the rest of `interval`, in which `losses` were found.
 async fn close_losses(
     client: &Client,
     losses: Vec<OpenLoss>,
-    first_key: Key,
+    interval: &KeyInterval,
     merges_archives: bool,
 ) -> anyhow::Result<()> {
     let unix_time_s =
@@ -226,13 +225,15 @@ async fn close_losses(
         losses.into_iter().partition(|loss| loss.is_declared && merges_archives);
     let groups = group_losses(declared);
     // An interrupted run may have closed the preceding keys without deleting their archived rows.
-    if let Some((span, _)) = groups.first().filter(|(span, _)| first_key < span.start) {
-        let closed = KeyInterval { start: first_key, end: Some(span.start.clone()) };
+    if let Some((span, _)) = groups.first().filter(|(span, _)| interval.start < span.start) {
+        let closed = KeyInterval { start: interval.start.clone(), end: Some(span.start.clone()) };
         if let Err(error) = merge_archives(client, &closed, None).await {
             eprintln!("warning: the archives of earlier losses were not examined: {error}");
         }
     }
-    let (mut merged_count, mut remaining_count, mut cleared_count) = (0, 0, 0);
+    let (mut merged_count, mut cleared_count) = (0, 0);
+    let spans = groups.iter().map(|(span, _)| span).chain(unmerged.iter().map(|loss| &loss.range));
+    let merged_interval = spans.fold(interval.clone(), |merged, span| merged.extend(span));
     for (span, losses) in groups {
         let (start, generation) = (span.start.to_string(), losses[0].generation);
         let closure = MergeClosure { start, generation, unix_time_s };
@@ -241,19 +242,28 @@ async fn close_losses(
         cleared_count += record_closures(client, losses, unix_time_s).await?;
         // Once the loss is closed, a merge deletes the archived rows that the ranges have.
         let counts = merge_archives(client, &span, None).await;
-        remaining_count +=
-            counts.context("the merged writes are still archived too; run this command again")?.1;
+        merged_count +=
+            counts.context("the merged writes are still archived too; run this command again")?.0;
     }
     cleared_count += record_closures(client, unmerged, unix_time_s).await?;
     println!(
         "Closed the loss in {loss_count} ranges, and deleted {cleared_count} keys that had too few \
          fragments."
     );
+    if merges_archives {
+        let counts = merge_archives(client, &merged_interval, None).await;
+        let (late_count, remaining_count) =
+            counts.context("cannot merge the other archives; run this command again")?;
+        print_merge_counts((merged_count + late_count, remaining_count));
+    }
+    Ok(())
+}
+
+fn print_merge_counts((merged_count, remaining_count): (usize, usize)) {
     if merged_count + remaining_count > 0 {
         println!(
             "Merged {merged_count} archived values. {remaining_count} other writes stay archived: \
              see `dorado network export-archive`."
         );
     }
-    Ok(())
 }

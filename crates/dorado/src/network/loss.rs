@@ -50,7 +50,7 @@ impl Remedy<'_> {
             Remedy::DeclareLoss(_) => Messages {
                 nothing_found: "No range is lost.",
                 consequence: "Declaring a range lost makes its keys unreadable. `close-loss` restores those \
-                              whose holders have returned by then.",
+                              whose holders return.",
                 question: "Type \"yes\" to declare the loss:",
                 outcome: "is declared lost",
                 next_step: "Restore what you can from a backup, and then run `dorado network close-loss`.",
@@ -58,8 +58,8 @@ impl Remedy<'_> {
             Remedy::AcceptRestore => Messages {
                 nothing_found: "No range waits for a restore to be accepted.",
                 consequence: "Accepting a restore takes a range back to its backups and spares: later \
-                              writes and deletes may be undone. Holders that return with them only archive \
-                              them.",
+                              writes and deletes may be undone. `close-loss` restores those whose \
+                              holders return.",
                 question: "Type \"yes\" to accept the restored data:",
                 outcome: "continues from its restored data",
                 next_step: "Run `dorado unavailable list` to find the keys that the backups have only in part.",

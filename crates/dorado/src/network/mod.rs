@@ -141,7 +141,7 @@ pub enum NetworkCommand {
         #[command(flatten)]
         network: OnlineNetwork,
     },
-    /// Apply the `late` writes of an exported archive to the keys that have no later value
+    /// Apply the writes of an exported archive to the keys that have no later one
     RestoreArchive {
         /// Lines of `dorado network export-archive`
         file: std::path::PathBuf,
@@ -152,13 +152,13 @@ pub enum NetworkCommand {
     DiscardArchive {
         /// Lines of `dorado network export-archive`
         file: std::path::PathBuf,
-        /// Also delete the writes whose values the file lacks, although absent peers may complete them
+        /// Also delete unconfirmed writes and those whose values the file lacks, although absent peers may complete them
         #[arg(long)]
         force: bool,
         #[command(flatten)]
         network: OnlineNetwork,
     },
-    /// Merge the archives of lost ranges and give up their other keys, so that scans are complete again
+    /// Merge the archives of lost ranges and give up their other keys. Run it again when further peers return
     CloseLoss {
         /// Close only the loss in the range of this key [default: every loss]
         #[arg(conflicts_with = "ScanBounds")]
@@ -230,9 +230,9 @@ async fn run_network_command(command: NetworkCommand) -> anyhow::Result<ExitCode
         NetworkCommand::AcceptRestore { bounds, yes, force, network } => {
             let interval = bounds.create_interval()?;
             let client = network.connect_to_peer().await?.with_force(force);
-            let remedy = loss::Remedy::AcceptRestore;
-            loss::start_generations(&network.resolve_directory()?, &client, remedy, interval, yes)
-                .await?;
+            let (directory, remedy) = (network.resolve_directory()?, loss::Remedy::AcceptRestore);
+            loss::start_generations(&directory, &client, remedy, interval.clone(), yes).await?;
+            archive::accept_archives(&client, &interval, force, yes).await?;
         }
     }
     Ok(ExitCode::SUCCESS)

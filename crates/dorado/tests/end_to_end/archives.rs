@@ -55,7 +55,28 @@ async fn writes_that_return_after_the_closure_are_restored_from_their_export() {
     cluster.write_all_fragments(13, &newer).await;
     expected.extend(newer);
     let output = run_on_export(&cluster, "restore-archive").await;
-    assert_eq!(output, "Restored 9 writes. 1 keys have a later one, and 0 have expired.\n");
+    assert_eq!(
+        output,
+        "Restored 9 writes. 1 keys have that write, a later one or an unconfirmed one, and 0 have expired.\n"
+    );
+    assert_gets_return(&cluster.create_client(13).with_timeout(WAIT_TIMEOUT), &expected).await;
+}
+
+#[tokio::test]
+async fn closure_replaces_an_imported_backup_with_the_writes_of_holders_that_return() {
+    let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    cluster.write_all_fragments(0, &generate_records("a", 10, 100)).await;
+    cluster.run_dorado("scan --cluster cluster --output backup.parquet").await.assert_success();
+    let expected = generate_records("a", 10, 500);
+    cluster.write_all_fragments(0, &expected).await;
+    close_loss_without_ten_holders(&mut cluster).await;
+    cluster.run_dorado("import backup.parquet --data-dir cluster/peer-13").await.assert_success();
+
+    cluster.restart_peers(0..10).await;
+    export_archive(&cluster, 10).await;
+    let output =
+        cluster.run_dorado(&format!("network close-loss --yes {FLAGS}")).await.assert_success();
+    assert!(output.contains("Merged 10 archived values. 0 other"), "{output}");
     assert_gets_return(&cluster.create_client(13).with_timeout(WAIT_TIMEOUT), &expected).await;
 }
 
@@ -108,7 +129,10 @@ async fn restore_replaces_only_earlier_versions_and_continues_after_an_expired_k
     .await;
 
     let output = run_on_export(&cluster, "restore-archive").await;
-    assert_eq!(output, "Restored 2 writes. 2 keys have a later one, and 1 have expired.\n");
+    assert_eq!(
+        output,
+        "Restored 2 writes. 2 keys have that write, a later one or an unconfirmed one, and 1 have expired.\n"
+    );
     for (key, _, _, expected) in cases {
         let value = client.get(key).await.unwrap().map(|record| record.value);
         assert_eq!(value, expected.map(Into::into), "{key}");

@@ -230,7 +230,9 @@ impl Coordinator {
             let write_id = write.proposer.get_write_id();
             write.is_key_lost = write.depends_on_lost_entry(chosen, &registers.route.descriptor);
             let generate_id = || {
-                WriteId(self.runtime.generate_u64()).with_upload_mark(write_id.has_upload_mark())
+                let new_id =
+                    WriteId(self.runtime.generate_u64()).with_origin(write_id.get_origin());
+                new_id.with_upload_mark(write_id.has_upload_mark())
             };
             write.decision = match write.is_key_lost {
                 true if write.proposer.has_proposal() => Some(Decision::Unknown),

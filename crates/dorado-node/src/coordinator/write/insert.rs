@@ -45,7 +45,9 @@ impl Coordinator {
         timeout: Duration,
     ) -> WriteResult {
         self.validate_write(&request.write, authority)?;
-        let write_id = WriteId(self.runtime.generate_u64()).with_upload_mark(true);
+        let write_id = WriteId(self.runtime.generate_u64())
+            .with_upload_mark(true)
+            .with_origin(self.choose_origin(&request, authority));
         let mut write = PendingWrite::new(0, request, write_id);
         let (counter_sender, counter_receiver) = oneshot::channel();
         let (approval_sender, approval_receiver) = oneshot::channel();

@@ -9,6 +9,7 @@ mod conflict_counts;
 mod first_rounds;
 mod hot_route;
 mod insert;
+mod origins;
 mod permits;
 mod queue;
 mod quota;
@@ -157,7 +158,8 @@ impl Coordinator {
                 results[index] = Some(Err(error));
                 continue;
             }
-            let mut write_id = WriteId(self.runtime.generate_u64());
+            let mut write_id = WriteId(self.runtime.generate_u64())
+                .with_origin(self.choose_origin(&request, authority));
             if request.condition != Condition::Always {
                 write_id =
                     write_id.with_upload_mark(request.condition == Condition::IsAbsentOrEqual);

@@ -91,10 +91,10 @@ impl RegionStore {
             Err(cause @ (StoreError::Full(_) | StoreError::ReadTimeout)) => {
                 tracing::debug!(?changed, "postponed an adoption: {cause}");
                 let mut parts = list_superseded_parts(previous_regions, &state.regions);
-                parts.retain(|_| matches!(cause, StoreError::Full(_)));
+                parts.retain(|part| !part.is_survivor && matches!(cause, StoreError::Full(_)));
                 revert_adoption(&mut state.regions, previous_regions, changed);
-                for (part, Piece { rectangle, .. }) in parts {
-                    match self.delete_archived_originals(state, part, rectangle) {
+                for part in parts {
+                    match self.delete_archived_originals(state, part) {
                         Ok(()) | Err(StoreError::Full(_)) => {}
                         Err(error) => self.record_failure(state, error),
                     }
@@ -172,8 +172,8 @@ impl RegionStore {
         previous_regions: &RangeMap<HeldRegion>,
         changed: &[Rectangle],
     ) -> Result<(), StoreError> {
-        for (part, previous) in list_superseded_parts(previous_regions, &state.regions) {
-            self.create_archive(part, &previous.value.region)?;
+        for part in list_superseded_parts(previous_regions, &state.regions) {
+            self.create_archive(part)?;
         }
         let mut batch = WriteBatch::default();
         let mut summaries = RangeMap::default();

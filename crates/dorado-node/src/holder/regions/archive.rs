@@ -1,34 +1,31 @@
 //! Stores, reads and deletes the archived rows of superseded generations. [`super::archiving`] creates them.
 //!
 //! An archived row is a row of the store whose key is `0xFF`, the generation and the original key. No
-//! UTF-8 key has that byte, so those rows follow all others. A metadata record describes each archive. It outlives
+//! UTF-8 key has that byte, so those rows follow all others. A copy of another peer's archive has `u32::MAX` and
+//! its id instead of the generation. A metadata record describes each archive. It outlives
 //! its rows, because it shows that outdated archives which appear later must not be merged.
 
 use std::{collections::BTreeMap, ops::ControlFlow, sync::atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use dorado_core::{Direction, Key, KeyInterval, archive::Archive, packing};
-use dorado_storage::{Fragment, Row, RowView, SpaceClass, Store, StoreError, WriteBatch};
+use dorado_storage::{Fragment, Row, RowView, Store, StoreError, WriteBatch};
 
 use super::{
     RegionStore,
+    migration::decode_archive,
     selection::{MAX_BATCH_BYTES, MAX_BATCH_ROW_COUNT},
 };
-use crate::{
-    metadata_record::decode_record,
-    rpc::{
-        Outcome, Reply,
-        messages::{
-            ArchiveDeletes, ArchivePage, ArchivedRow, DiscardArchivedRows, ReadArchives, Refusal,
-        },
+use crate::rpc::{
+    Outcome, Reply,
+    messages::{
+        ArchivePage, ArchiveState, ArchivedRow, DiscardArchivedRows, ReadArchives, Refusal,
     },
 };
 
-/// The digit is the version of the record and of the layout of its rows.
+/// The digit is the version of the layout of its rows.
 pub(super) const ARCHIVE_RECORD_PREFIX: &[u8] = b"archive1/";
 const ROW_PREFIX: [u8; 1] = [0xFF];
-/// The length of `ROW_PREFIX` and a generation.
-const ROW_HEADER_BYTES: usize = 5;
 
 /// Rows in key order, and the key at which the next batch starts.
 type StoredRows = (Vec<(Key, Row)>, Option<Key>);
@@ -54,7 +51,9 @@ pub(super) fn sum_fragment_bytes(row: &Row) -> i64 {
 }
 
 fn get_record_name(archive: &Archive) -> Vec<u8> {
-    [ARCHIVE_RECORD_PREFIX, &packing::encode(&(archive.generation, &archive.rectangle))].concat()
+    let copy_id = Vec::from_iter(archive.copy_id.into_iter().flat_map(u64::to_be_bytes));
+    [ARCHIVE_RECORD_PREFIX, &packing::encode(&(archive.generation, &archive.rectangle)), &copy_id]
+        .concat()
 }
 
 pub(super) fn save_archive(batch: &mut WriteBatch, archive: &Archive) {
@@ -62,13 +61,17 @@ pub(super) fn save_archive(batch: &mut WriteBatch, archive: &Archive) {
 }
 
 pub(super) fn encode_key(archive: &Archive, key: &[u8]) -> Key {
-    Key::from(&[&ROW_PREFIX[..], &archive.generation.to_be_bytes(), key].concat()[..])
+    let encoded = match archive.copy_id {
+        Some(id) => [&ROW_PREFIX[..], &u32::MAX.to_be_bytes(), &id.to_be_bytes(), key].concat(),
+        None => [&ROW_PREFIX[..], &archive.generation.to_be_bytes(), key].concat(),
+    };
+    Key::from(&encoded[..])
 }
 
 pub(super) fn list_archives(store: &Store) -> Result<Vec<Archive>, StoreError> {
     let records = store.list_metadata().into_iter();
     let records = records.filter(|(name, _)| name.starts_with(ARCHIVE_RECORD_PREFIX));
-    records.map(|(name, record)| decode_record(&name, &record)).collect()
+    records.map(|(name, record)| decode_archive(&name, &record)).collect()
 }
 
 /// Records that the archives may have lost rows, so that an absent key no longer shows a delete.
@@ -77,12 +80,36 @@ pub(super) fn discard_settled_counters(
     batch: &mut WriteBatch,
 ) -> Result<(), StoreError> {
     for archive in list_archives(store)? {
-        save_archive(batch, &Archive { settled_counter: 0, ..archive });
+        save_archive(batch, &archive.to_incomplete());
     }
     Ok(())
 }
 
+pub(super) fn create_page(archive: Archive, rows: Vec<(Key, Row)>, has_data: bool) -> ArchivePage {
+    let convert_fragment = |Fragment { info, data }| {
+        Some((info.write_id, info.index, if has_data { data? } else { Bytes::new() }))
+    };
+    let convert_row = |(key, row): (Key, Row)| {
+        let fragments = row.fragments.into_iter().filter_map(convert_fragment).collect();
+        ArchivedRow { key, entry: row.entry, fragments }
+    };
+    ArchivePage { archive, rows: rows.into_iter().map(convert_row).collect() }
+}
+
 impl RegionStore {
+    /// Writes `batch`, which adds `added_bytes` of archived fragments.
+    pub(super) fn write_archive_batch(
+        &self,
+        batch: WriteBatch,
+        added_bytes: i64,
+    ) -> Result<(), StoreError> {
+        if !batch.is_empty() {
+            self.store.write_batch(batch)?;
+            self.archived_bytes.fetch_add(added_bytes, Relaxed);
+        }
+        Ok(())
+    }
+
     pub fn get_archived_bytes(&self) -> u64 {
         self.archived_bytes.load(Relaxed) as u64
     }
@@ -121,41 +148,63 @@ impl RegionStore {
         Ok((rows.into_iter().collect::<Result<_, _>>()?, next_key))
     }
 
-    fn read_archived_rows(
+    pub(super) fn read_archived_rows(
         &self,
         archive: &Archive,
         interval: &KeyInterval,
     ) -> Result<StoredRows, StoreError> {
         let start = encode_key(archive, &interval.start);
         let end = Some(encode_key(archive, interval.end.as_deref().unwrap_or(&ROW_PREFIX)));
-        self.read_stored_rows(archive, &KeyInterval { start, end }, ROW_HEADER_BYTES)
+        self.read_stored_rows(archive, &KeyInterval { start, end }, encode_key(archive, &[]).len())
     }
 
-    /// Returns each archive, and whether it has rows left.
-    pub fn list_archive_states(&self) -> Result<Vec<(Archive, bool)>, StoreError> {
+    pub fn list_archive_intervals(&self) -> Result<Vec<KeyInterval>, StoreError> {
+        Ok(list_archives(&self.store)?
+            .into_iter()
+            .map(|archive| archive.rectangle.interval)
+            .collect())
+    }
+
+    /// Returns each archive that overlaps `interval`.
+    pub fn list_archive_states(
+        &self,
+        interval: &KeyInterval,
+    ) -> Result<Vec<ArchiveState>, StoreError> {
         let add_state = |archive: Archive| {
-            let (rows, _) = self.read_archived_rows(&archive, &archive.rectangle.interval)?;
-            Ok((archive, rows.iter().any(|(_, row)| row.entry.is_some())))
+            let KeyInterval { start, end } = &archive.rectangle.interval;
+            let start = encode_key(&archive, start);
+            let end = Some(encode_key(&archive, end.as_deref().unwrap_or(&ROW_PREFIX)));
+            let (header_bytes, mut has_rows) = (encode_key(&archive, &[]).len(), false);
+            self.store.scan_rows(&KeyInterval { start, end }, Direction::Forward, |row| {
+                has_rows = archive.rectangle.hashes.contains_key(&row.key[header_bytes..]);
+                if has_rows { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            })?;
+            Ok(ArchiveState { archive, has_rows })
         };
-        list_archives(&self.store)?.into_iter().map(add_state).collect()
+        let archives = list_archives(&self.store)?.into_iter();
+        archives
+            .filter(|archive| archive.rectangle.interval.overlaps(interval))
+            .map(add_state)
+            .collect()
     }
 
-    /// Returns true if an archive overlaps `interval`. Fails while the copy of one waits for space.
-    pub fn has_archive(&self, interval: &KeyInterval) -> Result<bool, Refusal> {
+    /// Does the same, but fails while the copy of an archive waits for space.
+    pub fn find_archives(&self, interval: &KeyInterval) -> Result<Vec<ArchiveState>, Refusal> {
         let state = self.state.read();
         let rectangle = interval.clone().into();
         if state.regions.find_overlapping(&rectangle).any(|piece| piece.value.is_superseded) {
             return Err(Refusal::Full);
         }
-        let archives = list_archives(&self.store)?;
-        Ok(archives.iter().any(|archive| archive.rectangle.interval.overlaps(interval)))
+        Ok(self.list_archive_states(interval)?)
     }
 
     /// Returns the pages of the archives that overlap `interval`, and the key from which they are incomplete.
     pub fn handle_read_archives(
         &self,
-        ReadArchives(mut interval): ReadArchives,
+        ReadArchives { mut interval, has_data }: ReadArchives,
     ) -> Result<(Vec<ArchivePage>, Option<Key>), Refusal> {
+        // A row that is released after the read of its record would look like a purged delete.
+        let _state = self.state.read();
         let mut archives = list_archives(&self.store)?;
         archives.sort_by_key(|archive| archive.rectangle.get_corner());
         let (mut pages, mut next_key) = (Vec::<ArchivePage>::new(), None);
@@ -171,44 +220,9 @@ impl RegionStore {
             let (rows, end) = self.read_archived_rows(&archive, &part)?;
             next_key = end.or(next_key);
             interval.end = next_key.clone().or(interval.end);
-            let convert_row = |(key, row): (Key, Row)| {
-                let fragments = (row.fragments.into_iter())
-                    .filter_map(|Fragment { info, data }| Some((info.write_id, info.index, data?)));
-                ArchivedRow { key, entry: row.entry, fragments: fragments.collect() }
-            };
-            pages.push(ArchivePage { archive, rows: rows.into_iter().map(convert_row).collect() });
+            pages.push(create_page(archive, rows, has_data));
         }
         Ok((pages, next_key))
-    }
-
-    /// Stores each tombstone whose key is within an archive of an earlier generation.
-    pub fn handle_archive_deletes(&self, request: ArchiveDeletes) -> Outcome<()> {
-        let _state = self.state.write();
-        let (mut archives, mut batch) = (list_archives(&self.store)?, WriteBatch::default());
-        batch.set_space_class(SpaceClass::Sync);
-        for (key, generation, tombstone) in request.0 {
-            let covering = || archives.iter().filter(|other| other.rectangle.contains_key(&key));
-            let Some(earlier) = covering().find(|other| other.generation < generation) else {
-                continue;
-            };
-            let rectangle = earlier.rectangle.clone();
-            let archive = Archive { generation, rectangle, settled_counter: 0, released: None };
-            let row_key = encode_key(&archive, &key);
-            let mut row = self.store.read_row(&row_key, |row| row.to_row())?.unwrap_or_default();
-            if row.entry.is_some_and(|entry| entry.get_rank() >= tombstone.get_rank()) {
-                continue;
-            }
-            row.entry = Some(tombstone);
-            batch.put_row(row_key, row);
-            if covering().all(|other| other.generation != generation) {
-                save_archive(&mut batch, &archive);
-                archives.push(archive);
-            }
-        }
-        if !batch.is_empty() {
-            self.store.write_batch(batch)?;
-        }
-        Ok(Reply { value: (), sequence: self.store.get_last_sequence() })
     }
 
     /// Deletes the entry and the fragments of each named write. A row may also have fragments of a write
@@ -231,9 +245,10 @@ impl RegionStore {
                 row.fragments.retain(|fragment| fragment.info.write_id != name.version.write_id);
                 removed_bytes -= sum_fragment_bytes(&row);
                 rows.insert(key, row);
-                // The range's own generation has only the rows of `handle_archive_deletes`.
+                // The range's own generation has only the rows of `archive_sealed_tombstones`.
                 if name.generation < name.closed_generation {
-                    archive.record_release(&name.key, name.closed_generation);
+                    archive
+                        .record_release(&KeyInterval::from_key(&name.key), name.closed_generation);
                 }
             }
             if archive != previous {
@@ -241,10 +256,7 @@ impl RegionStore {
             }
         }
         rows.into_iter().for_each(|(key, row)| batch.put_row(key, row));
-        if !batch.is_empty() {
-            self.store.write_batch(batch)?;
-            self.archived_bytes.fetch_sub(removed_bytes, Relaxed);
-        }
+        self.write_archive_batch(batch, -removed_bytes)?;
         Ok(Reply { value: (), sequence: self.store.get_last_sequence() })
     }
 }
@@ -256,8 +268,14 @@ mod tests {
     #[test]
     fn names_of_records_and_rows_keep_their_encoding() {
         let rectangle = KeyInterval { start: "a".into(), end: Some("m".into()) }.into();
-        let archive = Archive { generation: 300, rectangle, settled_counter: 4, released: None };
+        let archive = Archive { generation: 300, rectangle, ..Archive::default() };
         assert_eq!(get_record_name(&archive), b"archive1/\xac\x02\x01a\x01\x01m\x01");
         assert_eq!(*encode_key(&archive, b"key"), *b"\xff\x00\x00\x01\x2ckey");
+        let copy = Archive { copy_id: Some(7), ..archive };
+        assert_eq!(
+            get_record_name(&copy),
+            b"archive1/\xac\x02\x01a\x01\x01m\x01\0\0\0\0\0\0\0\x07"
+        );
+        assert_eq!(*encode_key(&copy, b"key"), *b"\xff\xff\xff\xff\xff\0\0\0\0\0\0\0\x07key");
     }
 }

@@ -1,16 +1,18 @@
-//! Copies a region's rows to an archive, before the adoption of a higher generation deletes them.
+//! Copies a region's rows to an archive before they are deleted: by the adoption of a higher generation, by a
+//! closure, or by a purge that would hide a delete from a later merge.
 //!
 //! The archive's record is written after the rows and before the adoption, so an interrupted copy is
 //! repeated. A store without space for the copy deletes the originals of the rows that it has copied, and
 //! continues at the next attempt. Its region then no longer has every entry, and so loses its mark.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{collections::BTreeMap, ops::ControlFlow};
 
 use dorado_core::{
-    Key, KeyInterval, Rectangle,
-    archive::{Archive, select_settled_counter},
+    Direction, Key, KeyInterval, RangeId, Rectangle,
+    archive::{Archive, HolderEvidence, select_last_entry, select_settled_counter},
+    descriptor::find_counter_generation,
     range_map::{Piece, RangeMap},
-    region::Region,
+    region::{Region, Role},
     restore::select_survivor_slots,
 };
 use dorado_storage::{Fragment, Row, SpaceClass, StoreError, WriteBatch};
@@ -23,23 +25,39 @@ use super::{
     },
     metadata::save_region,
 };
+use crate::rpc::{
+    Outcome, Reply,
+    messages::{ArchiveRows, Refusal},
+};
 
-/// Returns the parts of `previous_regions` for which `regions` has a higher generation. The survivors of an
-/// accepted restore are exempt, because their rows continue in that generation.
+/// The purged tombstones of one range that a peer keeps. It records only the span of further ones.
+const MAX_PURGED_TOMBSTONE_COUNT: usize = 8192;
+
+/// A part of a region for which a higher generation is adopted.
+pub(super) struct SupersededPart<'a> {
+    rectangle: Rectangle,
+    previous: &'a Piece<HeldRegion>,
+    next_generation: u32,
+    /// True for a survivor of an accepted restore, whose rows continue in that generation.
+    pub is_survivor: bool,
+}
+
+/// Returns the parts of `previous_regions` for which `regions` has a higher generation.
 pub(super) fn list_superseded_parts<'a>(
     previous_regions: &'a RangeMap<HeldRegion>,
     regions: &RangeMap<HeldRegion>,
-) -> Vec<(Rectangle, &'a Piece<HeldRegion>)> {
+) -> Vec<SupersededPart<'a>> {
     let mut parts = Vec::new();
     for previous in previous_regions.iter() {
         for adopted in regions.find_overlapping(&previous.rectangle) {
             let descriptor = &adopted.value.region.descriptor;
-            let is_survivor = |index: u8| select_survivor_slots(descriptor).contains(index.into());
-            if descriptor.get_generation() > previous.value.region.descriptor.get_generation()
-                && !adopted.value.slot_index.is_some_and(is_survivor)
+            let next_generation = descriptor.get_generation();
+            let is_survivor = (adopted.value.slot_index)
+                .is_some_and(|index| select_survivor_slots(descriptor).contains(index.into()));
+            if next_generation > previous.value.region.descriptor.get_generation()
+                && let Some(rectangle) = adopted.rectangle.intersect(&previous.rectangle)
             {
-                let part = adopted.rectangle.intersect(&previous.rectangle);
-                parts.extend(part.map(|part| (part, previous)));
+                parts.push(SupersededPart { rectangle, previous, next_generation, is_survivor });
             }
         }
     }
@@ -47,9 +65,9 @@ pub(super) fn list_superseded_parts<'a>(
 }
 
 /// Adds to the `archived` row what `row` has, and returns true if that has changed it.
-fn unite_rows(archived: &mut Row, row: Row) -> bool {
+fn unite_rows(generation: u32, archived: &mut Row, row: Row) -> bool {
     let previous = (archived.entry, archived.fragments.len());
-    archived.entry = row.entry.into_iter().chain(archived.entry).max_by_key(|x| x.get_rank());
+    archived.entry = select_last_entry(generation, row.entry.into_iter().chain(archived.entry));
     let get_name = |fragment: &Fragment| (fragment.info.write_id, fragment.info.index);
     for fragment in row.fragments {
         if archived.fragments.iter().all(|other| get_name(other) != get_name(&fragment)) {
@@ -60,19 +78,31 @@ fn unite_rows(archived: &mut Row, row: Row) -> bool {
 }
 
 impl RegionStore {
-    fn describe_archive(
-        &self,
-        rectangle: Rectangle,
-        region: &Region,
-    ) -> Result<Archive, StoreError> {
-        let generation = region.descriptor.get_generation();
+    /// Returns this peer's own archive of `generation` and `rectangle`, which may not be stored yet.
+    fn load_archive(&self, generation: u32, rectangle: Rectangle) -> Result<Archive, StoreError> {
+        let stored = list_archives(&self.store)?.into_iter().find(|other| {
+            (other.generation, &other.rectangle, other.copy_id) == (generation, &rectangle, None)
+        });
+        Ok(stored.unwrap_or(Archive { generation, rectangle, ..Archive::default() }))
+    }
+
+    fn describe_archive(&self, part: &SupersededPart) -> Result<Archive, StoreError> {
+        let Piece { rectangle, value: HeldRegion { region, .. } } = part.previous;
+        let (descriptor, generation) = (&region.descriptor, region.descriptor.get_generation());
         let settled_counter = (region.synced_mark)
-            .filter(|mark| mark.get_generation() == generation && !region.descriptor.has_open_loss)
+            .filter(|mark| mark.get_generation() == generation && !descriptor.has_open_loss)
             .map_or(0, |mark| select_settled_counter(generation, mark.settled_counter));
-        let released = (list_archives(&self.store)?.into_iter())
-            .find(|other| other.generation == generation && other.rectangle == rectangle)
-            .and_then(|other| other.released);
-        Ok(Archive { generation, rectangle, settled_counter, released })
+        let marks = Region::list_marks(&part.rectangle, [(rectangle, region)]);
+        let synced_mark = Region::combine_marks(&part.rectangle, &marks);
+        let role =
+            Region { synced_mark, ..region.clone() }.get_role(self.peer_id, self.incarnation);
+        let entry_epoch =
+            synced_mark.filter(|_| role >= Role::StandIn).map(|mark| mark.entry_epoch);
+        let holder = descriptor.find_slot(self.peer_id).zip(entry_epoch);
+        // An interrupted move has saved the evidence of the mark that it has discarded.
+        let stored = self.load_archive(generation, part.rectangle.clone())?;
+        let evidence = stored.evidence.unite(HolderEvidence::new(descriptor, holder));
+        Ok(Archive { settled_counter, evidence, next_generation: part.next_generation, ..stored })
     }
 
     /// Passes each row that `archive` is to have, with its archived row, to `visit` until that returns false.
@@ -97,51 +127,146 @@ impl RegionStore {
         Ok(())
     }
 
-    pub(super) fn create_archive(
+    fn copy_to_archive(
         &self,
-        part: Rectangle,
-        region: &Region,
+        archive: &Archive,
+        key: &Key,
+        row: Row,
+        mut archived: Row,
     ) -> Result<(), StoreError> {
-        let archive = self.describe_archive(part, region)?;
+        let previous_bytes = sum_fragment_bytes(&archived);
+        if !unite_rows(archive.generation, &mut archived, row) {
+            return Ok(());
+        }
+        let (added_bytes, mut batch) =
+            (sum_fragment_bytes(&archived) - previous_bytes, WriteBatch::default());
+        // Repair may have used up its own reserve on the way to the loss.
+        batch.set_space_class(SpaceClass::Sync);
+        batch.put_row(encode_key(archive, key), archived);
+        self.write_archive_batch(batch, added_bytes)
+    }
+
+    fn save_archive_record(&self, archive: &Archive) -> Result<(), StoreError> {
+        let mut batch = WriteBatch::default();
+        save_archive(&mut batch, archive);
+        self.write_archive_batch(batch, 0)
+    }
+
+    pub(super) fn create_archive(&self, part: SupersededPart) -> Result<(), StoreError> {
+        let mut archive = self.describe_archive(&part)?;
         let mut has_rows = false;
-        self.visit_original_rows(&archive, |key, row, mut archived| {
-            has_rows = true;
-            let previous_bytes = sum_fragment_bytes(&archived);
-            if unite_rows(&mut archived, row) {
-                let (added_bytes, mut batch) =
-                    (sum_fragment_bytes(&archived) - previous_bytes, WriteBatch::default());
-                // Repair may have used up its own reserve on the way to the loss.
-                batch.set_space_class(SpaceClass::Sync);
-                batch.put_row(encode_key(&archive, &key), archived);
-                self.store.write_batch(batch)?;
-                self.archived_bytes.fetch_add(added_bytes, Relaxed);
-            }
-            Ok(true)
-        })?;
-        if has_rows || archive.settled_counter > 0 {
-            let mut batch = WriteBatch::default();
-            save_archive(&mut batch, &archive);
-            self.store.write_batch(batch)?;
+        if part.is_survivor {
+            archive.settled_counter = 0;
+            archive.record_release(&part.rectangle.interval, part.next_generation);
+        } else {
+            self.visit_original_rows(&archive, |key, row, archived| {
+                has_rows = true;
+                self.copy_to_archive(&archive, &key, row, archived).map(|()| true)
+            })?;
+        }
+        if has_rows || archive.settled_counter > 0 || archive.evidence.count_holders() > 0 {
+            self.save_archive_record(&archive)?;
         }
         Ok(())
     }
 
-    /// Deletes the first rows of `part` that are archived. Its region, `rectangle`, serves nothing.
+    /// Each row goes to the archive of the generation that has written it.
+    pub fn handle_archive_rows(&self, ArchiveRows(versions): ArchiveRows) -> Outcome<()> {
+        let state = self.state.write();
+        let mut archives = list_archives(&self.store)?;
+        for (key, version) in versions.into_iter().filter(|(key, _)| key.validate().is_ok()) {
+            let row = self.store.read_row(&key, copy_row)?.transpose()?.unwrap_or_default();
+            let key_rectangle = Rectangle::from_key(&key);
+            let Some(piece) = (state.regions.find_overlapping(&key_rectangle).next())
+                .filter(|_| row.entry.is_some_and(|entry| entry.version == version))
+            else {
+                continue;
+            };
+            let (generation, rectangle) =
+                (find_counter_generation(version.counter), piece.rectangle.clone());
+            let archive = Archive { generation, rectangle, ..Archive::default() };
+            let covers_key = |other: &Archive| {
+                (other.generation, other.copy_id) == (generation, None)
+                    && other.rectangle.contains_key(&key)
+            };
+            if !archives.iter().any(covers_key) {
+                self.save_archive_record(&archive)?;
+                archives.push(archive.clone());
+            }
+            let archived = self.store.read_row(&encode_key(&archive, &key), copy_row)?;
+            self.copy_to_archive(&archive, &key, row, archived.transpose()?.unwrap_or_default())?;
+        }
+        Ok(Reply { value: (), sequence: self.store.get_last_sequence() })
+    }
+
+    /// Archives the tombstones that the next step of a purge removes, if `range` has had a loss. Every holder
+    /// does so before that step.
+    pub fn archive_sealed_tombstones(&self, range: &RangeId) -> Result<(), Refusal> {
+        let state = self.state.write();
+        let descriptor = &state.check_range(range, Role::Synced)?.region.descriptor;
+        if descriptor.get_generation() == 0 || descriptor.closed_losses.is_empty() {
+            return Ok(());
+        }
+        let (mut tombstones, mut span) = (BTreeMap::new(), None::<KeyInterval>);
+        self.scan_rows(&range.rectangle, Direction::Forward, |row| {
+            if let Some(entry) =
+                row.entry.filter(|x| x.is_tombstone && descriptor.counters.is_sealed(x.version))
+            {
+                let key = Key::from(row.key);
+                span.get_or_insert_with(|| KeyInterval::from_key(&key)).end =
+                    Some(key.get_successor());
+                if tombstones.len() <= MAX_PURGED_TOMBSTONE_COUNT {
+                    tombstones.insert(key, entry);
+                }
+            }
+            ControlFlow::Continue(())
+        })?;
+        let Some(span) = span else { return Ok(()) };
+        let mut archive =
+            self.load_archive(descriptor.get_generation(), range.rectangle.clone())?;
+        let (mut stored_count, mut next_key) = (0, Some(range.rectangle.interval.start.clone()));
+        while let Some(start) = next_key {
+            let rows;
+            let interval = KeyInterval { start, end: range.rectangle.interval.end.clone() };
+            (rows, next_key) = self.read_archived_rows(&archive, &interval)?;
+            stored_count += rows.iter().filter(|(key, _)| !tombstones.contains_key(key)).count();
+        }
+        if stored_count + tombstones.len() <= MAX_PURGED_TOMBSTONE_COUNT {
+            let mut batch = WriteBatch::default();
+            for (key, entry) in tombstones {
+                batch.put_row(
+                    encode_key(&archive, &key),
+                    Row { entry: Some(entry), fragments: Vec::new() },
+                );
+            }
+            save_archive(&mut batch, &archive);
+            match self.write_archive_batch(batch, 0) {
+                // A purge must free space on a full peer.
+                Err(StoreError::Full(_)) => {}
+                result => return Ok(result?),
+            }
+        }
+        archive.record_purge(&span);
+        Ok(self.save_archive_record(&archive)?)
+    }
+
+    /// Deletes the first rows of `part` that are archived. Its region serves nothing.
     pub(super) fn delete_archived_originals(
         &self,
         state: &mut RegionState,
-        part: Rectangle,
-        rectangle: &Rectangle,
+        part: SupersededPart,
     ) -> Result<(), StoreError> {
+        let rectangle = &part.previous.rectangle;
         let held = state.regions.get_mut(rectangle).expect("the adoption was reverted");
         let mut region = held.region.clone();
         let list_marks = |other| Region::list_marks(other, [(rectangle, &held.region)]);
-        region.partial_marks = rectangle.subtract(&part).iter().flat_map(list_marks).collect();
+        region.partial_marks =
+            rectangle.subtract(&part.rectangle).iter().flat_map(list_marks).collect();
         region.synced_mark = None;
-        let archive = self.describe_archive(part, &region)?;
+        let archive = Archive { settled_counter: 0, ..self.describe_archive(&part)? };
         let mut batch = WriteBatch::default();
         self.visit_original_rows(&archive, |key, row, mut archived| {
-            let is_archived = !unite_rows(&mut archived, row);
+            let is_archived = !unite_rows(archive.generation, &mut archived, row);
             if is_archived {
                 batch.put_row(key, Row::default());
             }

@@ -1,7 +1,7 @@
 //! The names and the version of the peer's metadata records, and the records of its regions.
 
 use bytes::Bytes;
-use dorado_core::{Rectangle, archive::Archive, packing, region::Region};
+use dorado_core::{Rectangle, packing, region::Region};
 use dorado_net::{Revocation, SignedPolicy};
 use dorado_storage::{
     Loss, Metadata, ROLLBACK_RECORD_NAME, Rollback, Store, StoreError, WriteBatch,
@@ -10,7 +10,7 @@ use dorado_storage::{
 use super::{
     archive::ARCHIVE_RECORD_PREFIX,
     history::{HISTORY_RECORD_NAME, History},
-    migration::{METADATA_VERSION, check_version, decode_region},
+    migration::{METADATA_VERSION, check_version, decode_archive, decode_region},
     restore::{LINEAGE_RECORD_NAME, Lineage},
 };
 use crate::{
@@ -38,7 +38,7 @@ pub(super) fn check_metadata(metadata: &Metadata) -> Result<(), StoreError> {
         } else if name == POLICY_RECORD_NAME {
             decode_record::<SignedPolicy>(name, record)?;
         } else if name.starts_with(ARCHIVE_RECORD_PREFIX) {
-            decode_record::<Archive>(name, record)?;
+            decode_archive(name, record)?;
         } else if name == LINEAGE_RECORD_NAME {
             decode_record::<Lineage>(name, record)?;
         } else if name == ROLLBACK_RECORD_NAME {

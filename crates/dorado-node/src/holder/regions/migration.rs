@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use dorado_core::{
     Descriptor, Rectangle,
+    archive::Archive,
     descriptor_versions::{DescriptorV2, DescriptorV3},
     paxos::{Acceptor, Ballot, Decree, Proposal, handle_accept, handle_prepare},
     region::{Region, SyncedMark},
@@ -84,6 +85,14 @@ pub fn decode_region(
         3 => decode_v3(name, record).map(migrate_v3),
         _ => decode_record(name, record),
     }
+}
+
+/// Decodes the archive record `name`. One of d77054e3 is a prefix of the present encoding, and has no evidence.
+pub fn decode_archive(name: &[u8], record: &[u8]) -> Result<Archive, StoreError> {
+    decode_record(name, record).or_else(|_| {
+        let (generation, rectangle, settled_counter, released) = decode_record(name, record)?;
+        Ok(Archive { generation, rectangle, settled_counter, released, ..Archive::default() })
+    })
 }
 
 fn decode_v3(name: &[u8], record: &[u8]) -> Result<RegionV3, StoreError> {

@@ -6,6 +6,7 @@
 
 mod adoption;
 mod archive;
+mod archive_copies;
 mod archiving;
 mod changed_keys;
 mod digest_log;
@@ -169,6 +170,8 @@ pub struct RegionStore {
     is_unconfirmed: AtomicBool,
     /// The total length of the archived fragments.
     archived_bytes: std::sync::atomic::AtomicI64,
+    /// The archives that other peers have stored since this one began to leave.
+    handed_off_archives: Mutex<Vec<dorado_core::archive::Archive>>,
     pub(in crate::holder) state: state_lock::StateLock<RegionState>,
     write_history: Mutex<WriteHistory>,
     growth_bytes: std::sync::atomic::AtomicI64,

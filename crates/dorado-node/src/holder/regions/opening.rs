@@ -89,6 +89,7 @@ impl RegionStore {
             has_lost_rows: false,
             is_unconfirmed: false.into(),
             archived_bytes: 0.into(),
+            handed_off_archives: Default::default(),
             store,
             runtime,
             peer_id,

@@ -178,6 +178,7 @@ pub fn read_export(
         .flat_map(|(statistics, column)| statistics.list_outliers(column))
         .collect();
     Ok(FileSummary {
+        is_backup: true,
         layout: "an export, which is restored as it was stored".into(),
         warnings: describe_outliers(&outliers).into_iter().collect(),
         unknown_names: Vec::new(),

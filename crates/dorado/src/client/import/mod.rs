@@ -56,7 +56,9 @@ pub async fn run_import(arguments: ImportArguments) -> anyhow::Result<ExitCode> 
     }
     let client = RetryingClient::connect(&target).await?;
     let mut report = Report::create(&files, report.as_deref())?;
-    let rows = sort_files(&files, &options, &mut report).context("nothing was written")?;
+    let (rows, is_backup) =
+        sort_files(&files, &options, &mut report).context("nothing was written")?;
+    let client = client.with_backup_origin(is_backup && !overwrite);
     let result = Importer { client, overwrite, overwrite_unavailable, dry_run }
         .import_rows(rows, &mut report)
         .await;
@@ -72,22 +74,25 @@ pub async fn run_import(arguments: ImportArguments) -> anyhow::Result<ExitCode> 
     Ok(ExitCode::SUCCESS)
 }
 
+/// Returns the rows, and whether every file is a backup.
 fn sort_files(
     files: &[PathBuf],
     options: &ImportOptions,
     report: &mut Report,
-) -> anyhow::Result<SortedRows> {
+) -> anyhow::Result<(SortedRows, bool)> {
     let total_bytes = files.iter().filter_map(|path| Some(path.metadata().ok()?.len())).sum();
     report.bar =
         create_progress_bar(total_bytes, "Reading [{wide_bar}] {bytes}/{total_bytes}, {eta} left");
     let sorter = Sorter::new().context(TEMPORARY_FILE_ERROR)?;
     let mut sink = SortingSink { sorter, report, file_index: 0, read_bytes: Arc::default() };
     let (mut last_layout, mut unknown_names) = (String::new(), None);
-    let mut previous_times = Default::default();
+    let (mut previous_times, mut is_backup) = (Default::default(), true);
     for path in files {
+        let row_count = sink.report.counts.row_count;
         let summary = report_panic_as_damage(path, || {
             read_file(path, options, sink.read_bytes.clone(), &mut previous_times, &mut sink)
         })?;
+        is_backup &= summary.is_backup || sink.report.counts.row_count == row_count;
         sink.report.bar.suspend(|| {
             if !summary.layout.is_empty() && summary.layout != last_layout {
                 eprintln!("{}: {}", path.display(), summary.layout);
@@ -113,7 +118,7 @@ fn sort_files(
     let may_repeat_keys = sink.sorter.may_repeat_keys();
     let rows = sink.sorter.finish().context(TEMPORARY_FILE_ERROR)?;
     if !may_repeat_keys {
-        return Ok(rows);
+        return Ok((rows, is_backup));
     }
     let conflict =
         rows.reopen().and_then(find_systematic_conflict).context(TEMPORARY_FILE_ERROR)?;
@@ -129,7 +134,7 @@ fn sort_files(
             conflict.first.key
         );
     }
-    Ok(rows)
+    Ok((rows, is_backup))
 }
 
 struct SortingSink<'a, 'b> {

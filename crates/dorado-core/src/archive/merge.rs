@@ -1,0 +1,281 @@
+//! The rules of a merge, for one key.
+
+use std::{cmp::Reverse, collections::BTreeSet};
+
+use super::{ArchivedReplica, HolderEvidence, Origin, select_last_entry};
+use crate::{
+    Descriptor, Entry, ValueHash, Version, WriteId,
+    descriptor::{compute_first_counter, find_counter_generation},
+};
+
+/// That of the tombstone which an archive implies by the absence of a key.
+const IMPLIED_WRITE_ID: WriteId = WriteId(u64::MAX);
+
+/// The relation of an archived write to the current state of its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ArchiveStatus {
+    /// The next merge writes it to the range, which has an open loss.
+    Mergeable,
+    /// The same without an open loss.
+    Late,
+    /// No later write is known, but absent holders may have one. The operator must accept it.
+    Unconfirmed,
+    /// The range has this value, or has no value if this is a delete.
+    Applied,
+    /// A higher generation has a later write, or may have had one.
+    Conflict,
+    /// Its own generation has overwritten or deleted it, or never acknowledged it.
+    Superseded,
+}
+
+/// What a merge writes for one key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum MergeStep {
+    /// This archived value or delete.
+    Copy(Entry),
+    /// A tombstone, because the key's value is outdated, and the newest one is unconfirmed or undecodable.
+    Retract,
+}
+
+/// One key, in its range and in the archives that were found.
+#[derive(Clone, Copy)]
+pub struct ArchivedKey<'a> {
+    /// One for each archive that covers the key, with or without an entry.
+    pub replicas: &'a [ArchivedReplica],
+    /// The key's entry in the range.
+    pub current: Option<Entry>,
+    /// The range, at the read of `current` or later.
+    pub descriptor: &'a Descriptor,
+    /// True if the operator accepts unconfirmed writes, as those of a backup.
+    pub accepts_unconfirmed: bool,
+}
+
+fn get_value_hash(entry: Entry) -> Option<ValueHash> {
+    (!entry.is_tombstone).then_some(entry.value_hash)
+}
+
+impl ArchivedKey<'_> {
+    fn list_replicas(&self, generation: u32) -> impl Iterator<Item = &ArchivedReplica> + Clone {
+        self.replicas.iter().filter(move |replica| replica.generation == generation)
+    }
+
+    /// Returns the last write of `generation`. An acknowledged one is on 9 holders, so it is the highest
+    /// entry. An archive without an entry stands for a purged tombstone at its settled counter.
+    pub fn find_last_write(&self, generation: u32) -> Option<Entry> {
+        let entries = self.list_replicas(generation).filter_map(|replica| replica.entry);
+        let highest = select_last_entry(generation, entries);
+        let counter = (self.list_replicas(generation))
+            .filter(|replica| replica.entry.is_none() && !self.is_released(replica))
+            .map(|replica| replica.settled_counter)
+            .max()
+            .filter(|counter| *counter >= highest.map_or(1, |entry| entry.version.counter));
+        let create_tombstone =
+            |counter| Entry::new(Version { counter, write_id: IMPLIED_WRITE_ID }, None);
+        counter.map(create_tombstone).or(highest)
+    }
+
+    /// Returns true if `replica` may have had a row, and has none. No row is deleted while its loss is open.
+    fn is_released(&self, replica: &ArchivedReplica) -> bool {
+        replica.entry.is_none()
+            && replica.closed_generation.is_some_and(|closed| {
+                closed != self.descriptor.get_generation() || !self.descriptor.has_open_loss
+            })
+    }
+
+    /// Returns the holders of the replicas of `generation` that `is_counted` selects.
+    fn collect_evidence(
+        &self,
+        generation: u32,
+        is_counted: impl Fn(&ArchivedReplica) -> bool,
+    ) -> HolderEvidence {
+        let get_evidence = |replica: &ArchivedReplica| match is_counted(replica) {
+            true => replica.evidence,
+            false => replica.evidence.without_holders(),
+        };
+        let evidence = self.list_replicas(generation).map(get_evidence);
+        evidence.fold(HolderEvidence::default(), HolderEvidence::unite)
+    }
+
+    /// Returns the key's entry in the range, or else its last tombstone that the range has purged.
+    fn find_current_write(&self) -> Option<Entry> {
+        let purged = || self.find_last_write(self.descriptor.get_generation());
+        self.current.or_else(|| purged().filter(|entry| entry.is_tombstone))
+    }
+
+    /// Returns true if the range has received the last write of `generation`, so that any remaining row is
+    /// an outdated copy. A closure may have deleted that write again.
+    fn is_exhausted(&self, generation: u32) -> bool {
+        self.collect_evidence(generation, |replica| self.is_released(replica)).has_quorum()
+            && self.find_current_write().is_none_or(|entry| entry.get_origin() != Origin::Closure)
+    }
+
+    /// Returns true if no absent holder of `generation`, or of a later one, can have an acknowledged write.
+    pub fn is_confirmed(&self, generation: u32) -> bool {
+        let named_generations = self.replicas.iter().flat_map(|replica| {
+            [replica.generation, replica.next_generation, replica.closed_generation.unwrap_or(0)]
+        });
+        let later_generations = generation + 1..self.descriptor.get_generation();
+        let later =
+            BTreeSet::from_iter(named_generations.filter(|x| later_generations.contains(x)));
+        self.collect_evidence(generation, |replica| !self.is_released(replica)).has_quorum()
+            && later.into_iter().all(|later| self.collect_evidence(later, |_| true).has_quorum())
+    }
+
+    /// Returns true if `archived`, the last write of `generation`, is later than what `other` stands for.
+    fn supersedes(&self, (generation, archived): (u32, Entry), other: Entry) -> bool {
+        let is_implied = archived.version.write_id == IMPLIED_WRITE_ID;
+        if other.version <= archived.version {
+            // A generation whose loss was closed without a value lacks its key too.
+            let was_never_merged = is_implied
+                && !self.descriptor.has_open_loss
+                && other.version.counter <= compute_first_counter(generation)
+                && self.list_replicas(generation).all(|replica| replica.entry.is_none());
+            // A copy or a backup may stand for an earlier write than one that has been merged and released.
+            let mut originals = self.list_replicas(find_counter_generation(other.version.counter));
+            let may_be_earlier = archived.get_origin() != Origin::Client
+                && other.get_origin() == Origin::Client
+                && originals.any(|x| self.is_released(x) && x.closed_generation > Some(generation));
+            return other.version != archived.version && !was_never_merged && !may_be_earlier;
+        }
+        // The write that `other` stands for is among the replicas, unless it has been released.
+        let may_be_released = |first_generation| {
+            let has_value = |replica: &ArchivedReplica| {
+                replica.entry.is_some_and(|entry| get_value_hash(entry) == get_value_hash(other))
+            };
+            self.replicas.iter().any(|replica| {
+                replica.generation >= first_generation
+                    && self.is_released(replica)
+                    && (self.is_exhausted(replica.generation)
+                        || !self.list_replicas(replica.generation).any(has_value))
+            })
+        };
+        match other.get_origin() {
+            Origin::Client => false,
+            Origin::Closure => true,
+            Origin::Archive => {
+                !may_be_released(generation + u32::from(self.is_confirmed(generation)))
+            }
+            // A backup may be newer than spares are, and may have keys that the range never had.
+            Origin::Backup => {
+                let has_write = |replica: &ArchivedReplica| {
+                    replica.entry.is_some_and(|entry| entry.version == archived.version)
+                };
+                self.collect_evidence(generation, has_write).count_holders() > 0
+                    && !may_be_released(generation + 1)
+            }
+        }
+    }
+
+    /// Returns the newest write of the superseded generations, with the last of them that had it.
+    fn find_newest_write(&self) -> Option<(u32, Entry)> {
+        let generations = BTreeSet::from_iter(self.replicas.iter().map(|x| x.generation));
+        let last_writes = (generations.range(..self.descriptor.get_generation()))
+            .filter(|generation| !self.is_exhausted(**generation))
+            .filter_map(|&generation| Some((generation, self.find_last_write(generation)?)));
+        last_writes.reduce(
+            |earlier, later| if self.supersedes(earlier, later.1) { earlier } else { later },
+        )
+    }
+
+    /// Returns the same, if it is later than the current write.
+    fn find_pending_write(&self) -> Option<(u32, Entry)> {
+        let purged = self.find_last_write(self.descriptor.get_generation());
+        self.find_newest_write().filter(|&newest| {
+            let may_be_purged =
+                self.replicas.iter().any(|x| x.may_be_purged && x.generation > newest.0);
+            let is_pending = |current| self.supersedes(newest, current);
+            match self.current {
+                Some(current) if current.get_origin() != Origin::Backup => is_pending(current),
+                // A backup may have followed a delete that is purged.
+                current => !may_be_purged && current.into_iter().chain(purged).all(is_pending),
+            }
+        })
+    }
+
+    /// Returns what a merge writes, if the key still has its current entry by then.
+    pub fn plan_merge(&self, is_decodable: impl FnOnce(&Entry) -> bool) -> Option<MergeStep> {
+        let (generation, newest) = self.find_pending_write()?;
+        let current_hash = self.current.and_then(get_value_hash);
+        let is_accepted = self.accepts_unconfirmed || self.is_confirmed(generation);
+        if self.descriptor.has_open_loss {
+            // Any other entry has a version of this generation, so only a write after the closure replaces it.
+            let is_lower = |current: Entry| current.version < newest.version;
+            if !self.current.is_none_or(is_lower) || !self.descriptor.is_provisional(newest.version)
+            {
+                return None;
+            }
+        } else if current_hash == get_value_hash(newest) {
+            return None;
+        }
+        let is_copied = match newest.is_tombstone {
+            true => is_accepted || current_hash.is_some(),
+            false => is_accepted && is_decodable(&newest),
+        };
+        match is_copied {
+            true => Some(MergeStep::Copy(newest)),
+            false => current_hash.map(|_| MergeStep::Retract),
+        }
+    }
+
+    /// Returns each archived write with its generation and status, newest first.
+    pub fn classify_writes(&self) -> Vec<(u32, Entry, ArchiveStatus)> {
+        let replicas = self.replicas.iter();
+        let mut writes: Vec<_> =
+            replicas.filter_map(|replica| Some((replica.generation, replica.entry?))).collect();
+        writes.retain(|(generation, _)| *generation != self.descriptor.get_generation());
+        writes.sort_by_key(|(generation, entry)| Reverse((*generation, entry.version)));
+        writes.dedup_by_key(|(generation, entry)| (*generation, entry.version));
+        let pending = self.find_pending_write();
+        let classify_write = |(generation, entry): (u32, Entry)| {
+            let is_applied = self.current.and_then(get_value_hash) == get_value_hash(entry);
+            let is_last =
+                self.find_last_write(generation).is_some_and(|x| x.version == entry.version);
+            let status = match pending.filter(|(_, pending)| pending.version == entry.version) {
+                _ if is_applied => ArchiveStatus::Applied,
+                Some((last, _)) if !self.is_confirmed(last) => ArchiveStatus::Unconfirmed,
+                Some(_) if self.descriptor.has_open_loss => ArchiveStatus::Mergeable,
+                Some(_) => ArchiveStatus::Late,
+                None if !is_last || self.is_exhausted(generation) => ArchiveStatus::Superseded,
+                None => ArchiveStatus::Conflict,
+            };
+            (generation, entry, status)
+        };
+        writes.into_iter().map(classify_write).collect()
+    }
+
+    /// Returns the generation and version of each archived write that may be deleted without an operator
+    /// naming it: one that the range has, and its predecessors. In an open loss a merge still needs them.
+    pub fn list_redundant_writes(&self) -> Vec<(u32, Version)> {
+        let has_state =
+            |entry: Entry| self.current.and_then(get_value_hash) == get_value_hash(entry);
+        let is_original = |generation, entry: Entry| {
+            entry.get_origin() == Origin::Client
+                && entry.version.counter > compute_first_counter(generation)
+        };
+        // Otherwise only the row shows which write the range has, and a later archive may have an older one.
+        let is_final = |generation, last: Entry| {
+            self.current.is_some_and(|x| x.get_origin() == Origin::Client)
+                || self.is_confirmed(generation) && is_original(generation, last)
+                || self.is_exhausted(generation)
+        };
+        let is_redundant = |&(generation, entry, _): &(u32, Entry, ArchiveStatus)| {
+            // A delete of a later generation hides the values of peers that have not returned.
+            let is_needed = entry.is_tombstone && entry.version.counter > compute_first_counter(1);
+            self.find_last_write(generation).is_some_and(|last| {
+                let is_stored = last.version.write_id != IMPLIED_WRITE_ID;
+                (has_state(entry) || has_state(last) && is_stored)
+                    && is_final(generation, last)
+                    && !(is_needed && last.is_tombstone)
+            })
+        };
+        let (mut redundant, remaining): (Vec<_>, Vec<_>) = (self.classify_writes().into_iter())
+            .partition(|write| !self.descriptor.has_open_loss && is_redundant(write));
+        // A later generation may have had an outdated copy, which would then count as the newest write.
+        redundant.retain(|&(generation, entry, _)| {
+            remaining.iter().all(|&(later, kept, _)| {
+                later <= generation || !self.supersedes((generation, entry), kept)
+            })
+        });
+        redundant.into_iter().map(|(generation, entry, _)| (generation, entry.version)).collect()
+    }
+}

@@ -1,0 +1,214 @@
+//! Reads the state of keys that have archived writes, and applies [`MergeStep`]s outside an open loss.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use dorado_core::{
+    Descriptor, Direction, Entry, Key, KeyInterval, Rectangle, Version,
+    archive::{ArchivedKey, ArchivedReplica, MergeStep, Origin},
+};
+use dorado_net::TrafficClass;
+
+use super::{
+    Recovery,
+    archive_inventory::{ArchiveInventory, ArchiveSources},
+    unavailable::find_key_span,
+};
+use crate::{
+    Condition, RequestError, Write, WriteRequest,
+    coordinator::{Authority, KeyContent},
+    rpc::{
+        Operation,
+        messages::{ArchiveRows, ArchivedWriteName},
+    },
+};
+
+/// The writes of one batch. A holder refuses a batch as a whole, so a nearly full one needs small ones.
+const MAX_BATCH_WRITE_COUNT: usize = 256;
+
+/// What the archives and the range have for one key.
+pub(super) struct KeyState {
+    pub key: Key,
+    pub replicas: Vec<ArchivedReplica>,
+    pub current: Option<Entry>,
+    base: Version,
+    pub descriptor: Arc<Descriptor>,
+    pub accepts_unconfirmed: bool,
+    /// True if the range has purged tombstones since the search for archives, which may lack those.
+    is_outdated: bool,
+}
+
+impl KeyState {
+    pub fn as_archived_key(&self) -> ArchivedKey<'_> {
+        let KeyState { replicas, current, descriptor, accepts_unconfirmed, .. } = self;
+        ArchivedKey {
+            replicas,
+            current: *current,
+            descriptor,
+            accepts_unconfirmed: *accepts_unconfirmed,
+        }
+    }
+
+    /// Returns true for a reading below its retention cutoff, which is neither merged nor exported.
+    pub fn is_expired(&self) -> bool {
+        self.descriptor.cutoffs.is_expired(&self.key)
+    }
+
+    pub fn name_write(&self, generation: u32, version: Version) -> ArchivedWriteName {
+        let closed_generation = self.descriptor.get_generation();
+        ArchivedWriteName { key: self.key.clone(), generation, version, closed_generation }
+    }
+
+    /// Returns the step of a merge, with the value that it writes.
+    pub fn plan_merge(
+        &self,
+        decode_value: impl FnOnce(&Entry) -> Option<Bytes>,
+    ) -> Option<(MergeStep, Option<Bytes>)> {
+        let mut value = None;
+        let step = self.as_archived_key().plan_merge(|entry| {
+            value = decode_value(entry);
+            value.is_some()
+        });
+        step.filter(|_| !self.is_expired()).map(|step| (step, value))
+    }
+
+    /// Fails if the loss is open, because its merge needs every archived write.
+    pub fn require_closed_loss(&self) -> Result<(), RequestError> {
+        match self.descriptor.has_open_loss {
+            true => Err(RequestError::Rejected(format!(
+                "the loss of key {:?} is open, and its merge needs every archived write: run `dorado \
+                 network close-loss` first",
+                self.key
+            ))),
+            false => Ok(()),
+        }
+    }
+}
+
+/// A step for a key whose range has no open loss.
+pub(super) type LateWrite<'a> = (&'a KeyState, MergeStep, Option<Bytes>);
+
+impl Recovery {
+    pub(super) async fn read_key_states(
+        &self,
+        (sources, inventory): (&ArchiveSources, &ArchiveInventory),
+        keys: BTreeSet<Key>,
+        accepts_unconfirmed: bool,
+    ) -> Result<Vec<KeyState>, RequestError> {
+        let keys = Vec::from_iter(keys);
+        let bases = self.coordinator.read_bases(&keys, self.timeout).await?;
+        let operation = Operation::new(&self.ring.rpc, TrafficClass::Foreground, self.timeout);
+        let mut states = Vec::new();
+        for (key, base) in keys.into_iter().zip(bases) {
+            let rectangle = Rectangle::from_key(&key);
+            let lookup = self.ring.find_route(&rectangle, Direction::Forward, &operation);
+            let route = (operation.run(lookup).await)
+                .map_err(|reason| RequestError::Unavailable(reason.to_string()))?;
+            let has_purged =
+                |searched: &Descriptor| searched.counters.purged != base.purged_counter;
+            states.push(KeyState {
+                replicas: inventory.list_replicas(&key),
+                is_outdated: base.entry.is_none()
+                    && sources.find_descriptor(&key).is_some_and(has_purged),
+                key,
+                current: base.entry,
+                base: base.version,
+                descriptor: route.descriptor,
+                accepts_unconfirmed,
+            });
+        }
+        Ok(states)
+    }
+
+    /// Returns the archives from the first of the keys of `named`, and the states of those keys that they cover.
+    pub(super) async fn read_named_keys<T>(
+        &self,
+        named: &BTreeMap<Key, T>,
+    ) -> Result<(ArchiveSources, ArchiveInventory, Vec<KeyState>), RequestError> {
+        let interval = find_key_span(named).unwrap_or_default();
+        let sources = self.find_archive_sources(&interval).await?;
+        let inventory = self.read_archives(&sources, interval.start.clone()).await?;
+        let covered = KeyInterval { end: inventory.next_key.clone(), ..interval };
+        let keys = named.keys().take_while(|key| covered.contains_key(key)).cloned().collect();
+        let states = self.read_key_states((&sources, &inventory), keys, false).await?;
+        Ok((sources, inventory, states))
+    }
+
+    /// Returns true unless the key has an entry whose value has too few fragments.
+    pub(super) async fn is_key_readable(&self, key: &Key) -> bool {
+        let page = self.coordinator.read_key(key, KeyContent::StoredValue, self.timeout).await;
+        page.is_ok_and(|page| page.missing.is_empty())
+    }
+
+    /// Has the peers of each key archive its row, if it has that version and an earlier generation wrote it.
+    /// Their fragments and those of peers that return later may together be enough.
+    pub(super) async fn archive_values(&self, values: Vec<(Key, Version)>) {
+        let mut requests = BTreeMap::<_, (_, Vec<_>)>::new();
+        for (key, version) in values {
+            let route = self
+                .ring
+                .get_directory()
+                .find_route(&Rectangle::from_key(&key), Direction::Forward);
+            if let Some(route) = route.filter(|route| route.descriptor.is_inherited(version)) {
+                let corner = route.descriptor.get_rectangle().get_corner();
+                requests
+                    .entry(corner)
+                    .or_insert((route.descriptor, Vec::new()))
+                    .1
+                    .push((key, version));
+            }
+        }
+        for (descriptor, rows) in requests.into_values() {
+            let earlier = descriptor.earlier_holders.iter().map(|holder| holder.contact);
+            let peers = Vec::from_iter(descriptor.list_members().chain(earlier));
+            // A full or absent peer must not keep a loss open.
+            self.call_peers(&peers, ArchiveRows(rows), TrafficClass::Foreground).await;
+        }
+    }
+
+    /// Applies each of `writes` unless its key has changed. Returns for each whether it has taken effect.
+    pub(super) async fn apply_late_writes(
+        &self,
+        writes: &[LateWrite<'_>],
+        authority: &Authority,
+    ) -> Result<Vec<bool>, RequestError> {
+        let retracted = writes.iter().filter(|write| write.1 == MergeStep::Retract);
+        let retracted =
+            retracted.filter_map(|(state, ..)| Some((state.key.clone(), state.current?.version)));
+        self.archive_values(retracted.collect()).await;
+        let mut outcomes = vec![false; writes.len()];
+        let indexes =
+            Vec::from_iter((0..writes.len()).filter(|index| !writes[*index].0.is_outdated));
+        for batch in indexes.chunks(MAX_BATCH_WRITE_COUNT) {
+            let create_request = |&index: &usize| {
+                let (state, step, value) = &writes[index];
+                let write = Write { key: state.key.clone(), value: value.clone() };
+                let origin =
+                    if *step == MergeStep::Retract { Origin::Closure } else { Origin::Archive };
+                (WriteRequest { write, condition: Condition::HasBase(state.base) }, origin)
+            };
+            let requests = batch.iter().map(create_request).collect();
+            let results =
+                self.coordinator.write_with_origins(requests, authority, self.timeout).await;
+            for (&index, result) in batch.iter().zip(results) {
+                match result {
+                    Ok(_) => outcomes[index] = true,
+                    Err(RequestError::ConditionFailed { .. }) => {}
+                    Err(_) if self.is_key_expired(&writes[index].0.key) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(outcomes)
+    }
+
+    /// Returns true if the newest known descriptor has expired `key`.
+    pub(super) fn is_key_expired(&self, key: &Key) -> bool {
+        let route =
+            self.ring.get_directory().find_route(&Rectangle::from_key(key), Direction::Forward);
+        route.is_some_and(|route| route.descriptor.cutoffs.is_expired(key))
+    }
+}

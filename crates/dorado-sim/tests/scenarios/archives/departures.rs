@@ -1,0 +1,63 @@
+//! Archives outlast the peers that have created them.
+
+use super::*;
+
+/// Returns the only peers with archives, and the holders of the open loss.
+async fn archive_range(cluster: &Cluster) -> (Vec<usize>, Vec<usize>) {
+    let (holders, others) = start_range(cluster, 28).await;
+    for index in 0..20 {
+        write_value(
+            cluster,
+            holders[0],
+            &format!("large/{index}"),
+            Some(&create_large_value(index)),
+        )
+        .await;
+    }
+    cluster.sleep(4 * FAILURE_TIMEOUT).await;
+    kill_peers(cluster, &holders);
+    cluster.sleep(20 * FAILURE_TIMEOUT).await;
+    declare_loss(cluster, others[0], 1, true).await;
+    (holders, others)
+}
+
+async fn assert_archives_are_merged(cluster: &Cluster, peer: usize) {
+    merge_and_close(cluster, peer, 1).await;
+    assert_values(cluster, peer, &[("before", Some("before"))]).await;
+    for index in 0..20 {
+        let value = read_value(cluster, peer, &format!("large/{index}")).await;
+        assert!(value == Ok(Some(create_large_value(index))), "large/{index}");
+    }
+}
+
+/// Neither group has enough fragments for a repair.
+#[test]
+fn peers_that_leave_hand_off_their_archives() {
+    run_outside_history(disable_spares(build_options(1000)), async |cluster| {
+        let (holders, others) = archive_range(cluster).await;
+        for group in holders[..10].chunks(5) {
+            start_peers(cluster, group);
+            cluster.sleep(STEP_TIMEOUT / 2).await;
+            let nodes = Vec::from_iter(group.iter().map(|&peer| cluster.get_node(peer).unwrap()));
+            nodes.iter().for_each(|node| node.set_leaving(true));
+            let have_left = || nodes.iter().all(|node| node.get_status().region_count == 0);
+            wait_until(cluster, "the peers leave", have_left).await;
+            kill_peers(cluster, group);
+        }
+        assert_archives_are_merged(cluster, others[0]).await;
+    });
+}
+
+#[test]
+fn archives_are_repaired_while_all_of_their_peers_fail_one_by_one() {
+    run_outside_history(disable_spares(build_options(1000)), async |cluster| {
+        let (holders, others) = archive_range(cluster).await;
+        start_peers(cluster, &holders);
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        for &peer in &holders {
+            kill_peers(cluster, &[peer]);
+            cluster.sleep(STEP_TIMEOUT).await;
+        }
+        assert_archives_are_merged(cluster, others[0]).await;
+    });
+}

@@ -1,0 +1,260 @@
+//! Whenever peers return, a merge gives each key its last acknowledged write, or no value.
+
+use dorado_core::HashInterval;
+
+use super::*;
+
+/// What the holders of [`declare_loss_with_outdated_spares`] have.
+const LAST_VALUES: [(&str, Option<&str>); 4] = [
+    ("before", Some("before")),
+    ("overwritten", Some("after")),
+    ("purged", None),
+    ("deleted", None),
+];
+
+async fn return_and_merge(cluster: &Cluster, peers: &[usize], peer: usize) {
+    start_peers(cluster, peers);
+    cluster.sleep(STEP_TIMEOUT / 2).await;
+    cluster.merge_archives(peer, KeyInterval::default()).await.unwrap();
+}
+
+async fn accept_restore(cluster: &Cluster, peer: usize, generation: u32) {
+    let propose = async move |node: Node| {
+        node.with_force(true)
+            .propose_restore_acceptances(KeyInterval::default(), generation, STEP_TIMEOUT / 10)
+            .await
+    };
+    let mut page = cluster.run_request(peer, "propose_acceptances", propose).await.unwrap();
+    cluster.install_descriptor(peer, page.declarations.remove(0).descriptor).await.unwrap();
+    cluster.sleep(STEP_TIMEOUT / 2).await;
+}
+
+async fn restore_export(cluster: &Cluster, peer: usize, writes: &[ArchivedWrite]) -> usize {
+    let writes = Vec::from_iter(
+        writes.iter().filter(|x| x.entry.is_tombstone || x.value.is_some()).cloned(),
+    );
+    let restore = async move |node: Node| node.restore_archived_writes(writes, STEP_TIMEOUT).await;
+    cluster.run_request(peer, "restore", restore).await.unwrap().restored_count
+}
+
+async fn import_backup(cluster: &Cluster, peer: usize, key: &str, value: &'static str) {
+    let key = Key::from(key);
+    let import = async move |node: Node| {
+        let base = node.read_bases(std::slice::from_ref(&key), STEP_TIMEOUT).await?[0].version;
+        let write = Write { key, value: Some(value.into()) };
+        let request = WriteRequest { write, condition: Condition::HasBase(base) };
+        node.with_backup_origin().write(request, STEP_TIMEOUT).await
+    };
+    cluster.run_request(peer, "import", import).await.unwrap();
+}
+
+async fn delete_and_purge(cluster: &Cluster, peer: usize, keys: &[&str]) {
+    let mut counter = 0;
+    for key in keys {
+        counter = counter.max(write_value(cluster, peer, key, None).await.counter);
+    }
+    wait_until(cluster, "a purge", || get_descriptor(cluster).counters.purged >= counter).await;
+}
+
+#[test]
+fn outdated_spares_are_not_merged_and_their_holders_are_after_the_closure() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let [spares, holders, added] = declare_loss_with_outdated_spares(cluster).await;
+        return_and_merge(cluster, &spares, added[0]).await;
+        merge_and_close(cluster, added[0], 1).await;
+        let writes = cluster.list_archived_writes(added[0]).await.unwrap();
+        assert!(writes.iter().any(|write| write.status == ArchiveStatus::Unconfirmed));
+        assert_eq!(restore_export(cluster, added[0], &writes).await, 0);
+        assert_values(cluster, added[0], &LAST_VALUES.map(|(key, _)| (key, None))).await;
+
+        return_and_merge(cluster, &holders, added[0]).await;
+        assert_values(cluster, added[0], &LAST_VALUES).await;
+    });
+}
+
+#[test]
+fn accepted_archives_yield_to_each_group_of_holders_that_returns() {
+    for is_closed_first in [false, true] {
+        run_outside_history(build_options(1000), async |cluster| {
+            let [spares, holders, added] = declare_loss_with_outdated_spares(cluster).await;
+            if is_closed_first {
+                merge_and_close(cluster, added[0], 1).await;
+            }
+            return_and_merge(cluster, &spares, added[0]).await;
+            accept_archives(cluster, added[0]).await;
+            merge_and_close(cluster, added[0], 1).await;
+            assert_values(cluster, added[0], &LAST_VALUES.map(|(key, _)| (key, Some("before"))))
+                .await;
+
+            return_and_merge(cluster, &holders[..2], added[0]).await;
+            let expected = LAST_VALUES.map(|(key, value)| (key, value.filter(|x| *x == "before")));
+            assert_values(cluster, added[0], &expected).await;
+            return_and_merge(cluster, &holders[2..], added[0]).await;
+            assert_values(cluster, added[0], &LAST_VALUES).await;
+        });
+    }
+}
+
+#[test]
+fn accepted_spares_revive_no_key_after_their_holders_have_been_merged() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let [spares, holders, added] = declare_loss_with_outdated_spares(cluster).await;
+        return_and_merge(cluster, &holders, added[0]).await;
+        merge_and_close(cluster, added[0], 1).await;
+        return_and_merge(cluster, &spares, added[0]).await;
+        accept_archives(cluster, added[0]).await;
+        assert_values(cluster, added[0], &LAST_VALUES).await;
+    });
+}
+
+#[test]
+fn holders_that_return_after_an_accepted_restore_are_merged() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let [spares, holders, added] = stop_range_with_outdated_spares(cluster).await;
+        start_peers(cluster, &spares);
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        accept_restore(cluster, spares[0], 1).await;
+        assert_values(cluster, added[0], &[("overwritten", Some("before"))]).await;
+        return_and_merge(cluster, &holders, added[0]).await;
+        assert_values(cluster, added[0], &LAST_VALUES).await;
+    });
+}
+
+/// The survivors have 5 fragments of the value, and the holders that return have 9.
+#[test]
+fn value_that_a_closure_has_given_up_returns_with_its_tenth_fragment() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let (holders, spares) = start_range(cluster, 28).await;
+        wait_for_spare_count(cluster, 14).await;
+        dorado_sim::check_spares(cluster, STEP_TIMEOUT).await.unwrap();
+        kill_peers(cluster, &spares);
+        write_value(cluster, holders[0], "before", Some("after")).await;
+        cluster.sleep(FAILURE_TIMEOUT / 2).await;
+        kill_peers(cluster, &holders[5..]);
+        cluster.sleep(4 * FAILURE_TIMEOUT).await;
+        start_peers(cluster, &spares);
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        accept_restore(cluster, holders[0], 1).await;
+        assert!(read_value(cluster, holders[0], "before").await.is_err());
+        merge_and_close(cluster, holders[0], 1).await;
+        assert_values(cluster, holders[0], &[("before", None)]).await;
+
+        return_and_merge(cluster, &holders[5..], holders[0]).await;
+        assert_values(cluster, holders[0], &[("before", Some("after"))]).await;
+    });
+}
+
+#[test]
+fn imported_backup_yields_to_archived_writes_but_a_put_does_not() {
+    for is_closed_first in [false, true] {
+        run_outside_history(build_options(1000), async |cluster| {
+            let [_, holders, added] = declare_loss_with_outdated_spares(cluster).await;
+            if is_closed_first {
+                merge_and_close(cluster, added[0], 1).await;
+            }
+            for key in ["overwritten", "unknown"] {
+                import_backup(cluster, added[0], key, "before").await;
+            }
+            write_value(cluster, added[0], "before", Some("put")).await;
+            return_and_merge(cluster, &holders, added[0]).await;
+            merge_and_close(cluster, added[0], 1).await;
+            let expected = [
+                ("overwritten", Some("after")),
+                ("unknown", Some("before")),
+                ("before", Some("put")),
+            ];
+            assert_values(cluster, added[0], &expected).await;
+        });
+    }
+}
+
+#[test]
+fn delete_that_is_purged_before_the_holders_return_stays_in_effect() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let [_, holders, added] = declare_loss_with_outdated_spares(cluster).await;
+        merge_and_close(cluster, added[0], 1).await;
+        delete_and_purge(cluster, added[0], &["before"]).await;
+        return_and_merge(cluster, &holders, added[0]).await;
+        let writes = cluster.list_archived_writes(added[0]).await.unwrap();
+        assert_eq!(restore_export(cluster, added[0], &writes).await, 0);
+        assert_values(cluster, added[0], &[("before", None), ("overwritten", Some("after"))]).await;
+    });
+}
+
+#[test]
+fn export_from_an_open_loss_is_restored_after_its_discard_and_undoes_no_delete() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let [_, holders, added] = declare_loss_with_outdated_spares(cluster).await;
+        start_peers(cluster, &holders);
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        let writes = cluster.list_archived_writes(added[0]).await.unwrap();
+        close_loss(cluster, added[0], 1).await;
+        let names =
+            BTreeMap::from_iter(writes.iter().map(|x| (x.key.clone(), vec![x.entry.version])));
+        let discard =
+            async move |node: Node| node.discard_archived_writes(&names, STEP_TIMEOUT).await;
+        cluster.run_request(added[0], "discard", discard).await.unwrap();
+        assert_eq!(restore_export(cluster, added[0], &writes).await, 3);
+        assert_values(cluster, added[0], &LAST_VALUES).await;
+
+        delete_and_purge(cluster, added[0], &["before", "overwritten"]).await;
+        assert_eq!(restore_export(cluster, added[0], &writes).await, 0);
+        assert_values(cluster, added[0], &[("before", None), ("overwritten", None)]).await;
+    });
+}
+
+#[test]
+fn writes_are_not_merged_while_the_holders_of_a_later_generation_are_absent() {
+    run_outside_history(disable_spares(build_options(1000)), async |cluster| {
+        let (first, _) = start_range(cluster, 28).await;
+        (0..14).for_each(|_| _ = cluster.add_peer(Default::default()));
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        let mut groups = vec![first];
+        for generation in [1, 2] {
+            kill_peers(cluster, groups.last().unwrap());
+            cluster.sleep(20 * FAILURE_TIMEOUT).await;
+            let peer = cluster.list_running_peers()[0];
+            declare_loss(cluster, peer, generation, true).await;
+            if generation == 1 {
+                write_value(cluster, peer, "before", Some("after")).await;
+                // Every peer learns the descriptor.
+                for peer in cluster.list_running_peers() {
+                    assert_values(cluster, peer, &[("before", Some("after"))]).await;
+                }
+                groups.push(cluster.list_holders(KEY.as_bytes()));
+            }
+        }
+        let peer = cluster.list_running_peers()[0];
+        return_and_merge(cluster, &groups[0], peer).await;
+        merge_and_close(cluster, peer, 2).await;
+        assert_values(cluster, peer, &[("before", None)]).await;
+        return_and_merge(cluster, &groups[1], peer).await;
+        assert_values(cluster, peer, &[("before", Some("after")), ("deleted/old", Some("before"))])
+            .await;
+    });
+}
+
+#[test]
+fn partitions_that_have_split_at_different_keys_are_closed_one_by_one() {
+    run_outside_history(build_options(1000), async |cluster| {
+        start_range(cluster, 14).await;
+        let holders = get_descriptor(cluster).slots.map(|slot| (slot.contact, slot.incarnation));
+        let mut intervals = Vec::new();
+        for (hashes, key) in HashInterval::ALL.list_parts(1).zip(["c", "m"]) {
+            let lower = KeyInterval { start: Key::default(), end: Some(key.into()) };
+            for interval in [lower, KeyInterval { start: key.into(), end: None }] {
+                let rectangle = dorado_core::Rectangle { interval: interval.clone(), hashes };
+                let declared = Descriptor::start_generation(rectangle, 1, holders);
+                cluster
+                    .install_descriptor(0, dorado_core::packing::encode(&declared).into())
+                    .await
+                    .unwrap();
+                intervals.push(interval);
+            }
+        }
+        for interval in intervals {
+            cluster.close_loss(0, ClosedLoss { interval, unix_time_s: 1 }, 1).await.unwrap();
+        }
+        assert!(cluster.list_ranges().iter().all(|range| !range.has_open_loss));
+    });
+}
