@@ -36,7 +36,7 @@ use crate::{
     nat::{self, Nat},
     pacer::{DOWNLOAD_TARGET_MS, Pacers, UPLOAD_TARGET_MS},
     pool::Pool,
-    quic::{DirectEndpoint, JumpStartFactory},
+    quic::{DirectEndpoint, JumpStartFactory, LinkShare},
     silence::SilenceHistory,
     tls::{ConnectionError, Session},
     uplink::{Uplink, run_uplink_probes},
@@ -61,7 +61,8 @@ pub(crate) struct Shared {
     pub upload_pacers: Pacers,
     pub download_pacers: Pacers,
     pub nat: Nat,
-    pub congestion: Arc<JumpStartFactory>,
+    /// `None` without an upload limit.
+    pub link_share: Option<Arc<LinkShare>>,
     /// `None` if QUIC is off, or its UDP port is taken.
     pub direct_endpoint: Option<DirectEndpoint>,
     /// Makes peers on loopback seem distant.
@@ -159,13 +160,17 @@ impl SocketTransport {
         })?;
         let local_address = listener.local_addr()?;
         let upload_limiter = options.upload_bytes_per_second.map(RateLimiter::new);
-        let congestion = JumpStartFactory::new(upload_limiter.clone());
+        let link_share = upload_limiter.clone().map(LinkShare::new);
         let bind_endpoint = || {
-            DirectEndpoint::bind(local_address, &credentials, congestion.clone())
-                .inspect_err(|error| {
-                    tracing::warn!("cannot listen on UDP {local_address}, using only TCP: {error}")
-                })
-                .ok()
+            DirectEndpoint::bind(
+                local_address,
+                &credentials,
+                JumpStartFactory::new(link_share.clone(), false),
+            )
+            .inspect_err(|error| {
+                tracing::warn!("cannot listen on UDP {local_address}, using only TCP: {error}")
+            })
+            .ok()
         };
         let direct_endpoint = options.is_quic_enabled.then(bind_endpoint).flatten();
         let use_counter = Arc::<AtomicU64>::default();
@@ -185,7 +190,7 @@ impl SocketTransport {
             upload_pacers: Pacers::new(UPLOAD_TARGET_MS, options.upload_bytes_per_second),
             download_pacers: Pacers::new(DOWNLOAD_TARGET_MS, options.download_bytes_per_second),
             nat: Nat::new(local_address, options.advertised_address),
-            congestion,
+            link_share,
             direct_endpoint,
             #[cfg(test)]
             tcp_dial_delay: Default::default(),
@@ -207,8 +212,8 @@ impl SocketTransport {
             endpoint.start_accepting(&shared);
         }
         shared.spawn_task(run_dial_scheduler(shared.clone(), dial_wakeup));
-        if let Some(limiter) = &shared.upload_limiter {
-            shared.spawn_task(run_uplink_probes(shared.clone(), limiter.clone()));
+        if let Some(link_share) = &shared.link_share {
+            shared.spawn_task(run_uplink_probes(shared.clone(), link_share.clone()));
         }
         if shared.nat.get_own_address().address.is_none() {
             shared.spawn_task(nat::run_address_discovery(shared.clone()));

@@ -5,7 +5,8 @@
 //! needs more than a first congestion window. Empty calls on other connections mark its start and its
 //! end. If the later ones take longer, a queue has grown, and the bytes between the two over the time
 //! between their answers are the link's rate. Round trips cancel out. Padding that a socket holds back
-//! can only raise the result. See `journal/uplink-measurement.md`.
+//! can only raise the result. While the router's queue overflows, no probe works, and the estimate is
+//! what the link carries. See `journal/uplink-measurement.md`.
 
 use std::{
     collections::VecDeque,
@@ -16,11 +17,17 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
+use futures::future::try_join_all;
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::{
+    task::JoinHandle,
+    time::{Instant, sleep, sleep_until, timeout},
+};
 
-use crate::{connection::Connection, limiter::RateLimiter, nat::send_padding, transport::Shared};
+use crate::{
+    connection::Connection, limiter::RateLimiter, nat::send_padding, quic::LinkShare,
+    transport::Shared,
+};
 
 const CHUNK_BYTES: usize = 4 << 10;
 /// These fit in the first window of TCP and of QUIC.
@@ -35,6 +42,9 @@ const LEADING_CHUNK_COUNT: usize = 8;
 const MIN_CHUNK_COUNT: usize = 3;
 /// A smaller growth of the delay may be jitter.
 const MIN_QUEUE_SECONDS: f64 = 0.015;
+/// A marker that is delayed by more has met a long queue, or was lost and sent again.
+const MAX_MARKER_DELAY_SECONDS: f64 = 0.1;
+/// A marker without an answer counts as answered after this.
 const MARKER_TIMEOUT: Duration = Duration::from_secs(3);
 /// No answers of other peers can throttle this one below 256 kbit/s.
 const MIN_BYTES_PER_SECOND: f64 = 32_000.0;
@@ -44,6 +54,10 @@ const SAMPLE_COUNTS: std::ops::RangeInclusive<usize> = 3..=5;
 const MAX_SAMPLE_RATIO: f64 = 1.3;
 const SHORT_INTERVAL: Duration = Duration::from_secs(2);
 const LONG_INTERVAL: Duration = Duration::from_secs(300);
+/// The long interval after an overflow, whose cause may be brief. It doubles with each use.
+const RECOVERY_INTERVAL: Duration = Duration::from_secs(8);
+/// The fraction of the carried rate that the limiter takes after an overflow, so that the queue drains.
+const DRAIN_FACTOR: f64 = 0.9;
 /// Bounds the traffic of a peer whose samples never agree.
 const MAX_SHORT_INTERVAL_COUNT: u32 = 8;
 
@@ -56,15 +70,39 @@ impl Uplink {
     pub fn get_bytes_per_second(&self) -> Option<u64> {
         Some(self.0.load(Ordering::Relaxed)).filter(|rate| *rate > 0)
     }
+
+    pub fn set_bytes_per_second(&self, bytes_per_second: u64) {
+        self.0.store(bytes_per_second, Ordering::Relaxed);
+    }
 }
 
-/// What a probe has observed between its two sets of markers.
+/// What a probe has observed between two sets of markers.
 #[derive(Clone, Copy, Debug)]
 struct Train {
     /// All that the peer has sent, not only the padding.
     byte_count: u64,
     send_seconds: f64,
     answer_seconds: f64,
+}
+
+impl Train {
+    fn get_queue_growth(self) -> f64 {
+        self.answer_seconds - self.send_seconds
+    }
+}
+
+/// Returns the part of a probe that shows the link's rate, if any does. `tail` omits the leading chunks
+/// of `whole`. `last_delay_seconds` is what the last markers took longer than their shortest round trips.
+///
+/// A full buffer delays the markers of the tail equally, and a lost one is answered with its successor.
+/// So a tail without growth shows a fast link only if its markers were not delayed.
+fn select_train(whole: Train, tail: Train, last_delay_seconds: f64) -> Option<Train> {
+    match tail.get_queue_growth() >= MIN_QUEUE_SECONDS
+        || last_delay_seconds < MAX_MARKER_DELAY_SECONDS
+    {
+        true => Some(tail),
+        false => (whole.get_queue_growth() >= MAX_MARKER_DELAY_SECONDS).then_some(whole),
+    }
 }
 
 /// Derives the rate from the probes, with no clock and no I/O. Rates are in bytes per second.
@@ -89,10 +127,17 @@ impl Estimator {
         self.samples.back().map_or(self.limit, |sample| self.limit.min(2.0 * sample))
     }
 
+    /// Replaces the samples, because the router's queue has overflowed while the link carried `carried_rate`.
+    fn record_overflow(&mut self, carried_rate: f64) {
+        let rate = (DRAIN_FACTOR * carried_rate).min(self.get_estimate().unwrap_or(self.limit));
+        self.samples =
+            vec![rate.max(MIN_BYTES_PER_SECOND).min(self.limit); *SAMPLE_COUNTS.start()].into();
+    }
+
     /// Adds the sample of `train`. Returns true if it confirms the estimate.
     fn record_train(&mut self, train: Train) -> bool {
         let probe_rate = self.get_probe_rate();
-        let sample = if train.answer_seconds - train.send_seconds >= MIN_QUEUE_SECONDS {
+        let sample = if train.get_queue_growth() >= MIN_QUEUE_SECONDS {
             (train.byte_count as f64 / train.answer_seconds).max(MIN_BYTES_PER_SECOND)
         } else if train.byte_count as f64 / train.send_seconds * MAX_SAMPLE_RATIO >= probe_rate {
             probe_rate
@@ -107,6 +152,26 @@ impl Estimator {
         self.samples.push_back(sample);
         self.get_estimate()
             .is_some_and(|estimate| estimate.max(sample) < MAX_SAMPLE_RATIO * estimate.min(sample))
+    }
+}
+
+/// One empty call on each marked connection.
+struct Markers {
+    sent_at: Instant,
+    /// All that the peer had sent by then.
+    sent_bytes: u64,
+    answered_at: Vec<Instant>,
+}
+
+impl Markers {
+    fn measure_train(&self, last: &Markers) -> Option<Train> {
+        let pairs = self.answered_at.iter().zip(&last.answered_at);
+        let intervals = pairs.map(|(first, last)| (*last - *first).as_secs_f64());
+        Some(Train {
+            byte_count: last.sent_bytes - self.sent_bytes,
+            send_seconds: (last.sent_at - self.sent_at).as_secs_f64(),
+            answer_seconds: find_median(intervals.collect())?,
+        })
     }
 }
 
@@ -131,18 +196,18 @@ impl Probe {
         is_usable.then_some(Probe { marked: connections, padded })
     }
 
-    /// Sends the markers at once. Returns the time, the bytes sent so far, and the times of the answers.
-    fn send_markers(
-        &self,
-        shared: &Shared,
-    ) -> (Instant, u64, tokio::task::JoinHandle<Vec<Option<Instant>>>) {
+    /// Sends the markers at once. The task returns `None` if a connection fails.
+    fn send_markers(&self, shared: &Shared) -> JoinHandle<Option<Markers>> {
         let counters = shared.sent_bytes.iter().chain([&shared.nat.forwarded_bytes]);
         let sent_bytes = counters.map(|counter| counter.load(Ordering::Relaxed)).sum();
         let calls = self.marked.iter().map(|connection| send_padding(connection, 0));
-        let answers = join_all(calls.map(|call| async {
-            timeout(MARKER_TIMEOUT, call).await.ok()?.ok().map(|()| Instant::now())
+        let answers = try_join_all(calls.map(|call| async {
+            timeout(MARKER_TIMEOUT, call).await.unwrap_or(Ok(())).map(|()| Instant::now())
         }));
-        (Instant::now(), sent_bytes, tokio::spawn(answers))
+        let sent_at = Instant::now();
+        tokio::spawn(async move {
+            Some(Markers { sent_at, sent_bytes, answered_at: answers.await.ok()? })
+        })
     }
 
     /// Sends the train at `probe_rate`, which the limiter allows meanwhile.
@@ -152,7 +217,7 @@ impl Probe {
             .min(CHUNKS_PER_CONNECTION * self.padded.len());
         let (usual_rate, start) = (limiter.get_bytes_per_second(), Instant::now());
         limiter.set_bytes_per_second(probe_rate.max(usual_rate));
-        let mut first_markers = None;
+        let (initial_markers, mut first_markers) = (self.send_markers(shared), None);
         for (index, connection) in (1..=chunk_count).zip(self.padded.iter().cycle()) {
             drop(send_padding(connection, CHUNK_BYTES));
             let seconds = (index * CHUNK_BYTES) as f64 / probe_rate;
@@ -161,40 +226,66 @@ impl Probe {
                 first_markers = Some(self.send_markers(shared));
             }
         }
-        let (last_time, last_bytes, last_answers) = self.send_markers(shared);
+        let last_markers = self.send_markers(shared);
         limiter.set_bytes_per_second(usual_rate);
-        let (first_time, first_bytes, first_answers) = first_markers?;
-        let pairs = first_answers.await.ok()?.into_iter().zip(last_answers.await.ok()?);
-        let intervals = pairs.map(|(first, last)| Some((last? - first?).as_secs_f64()));
-        Some(Train {
-            byte_count: last_bytes - first_bytes,
-            send_seconds: (last_time - first_time).as_secs_f64(),
-            answer_seconds: find_median(intervals.collect::<Option<_>>()?)?,
-        })
+        let last = last_markers.await.ok()??;
+        let delays = self.marked.iter().zip(&last.answered_at).map(|(connection, answered_at)| {
+            let round_trip = connection.get_round_trip().unwrap_or_default();
+            (*answered_at - last.sent_at).saturating_sub(round_trip).as_secs_f64()
+        });
+        let last_delay_seconds = find_median(delays.collect())?;
+        let whole = initial_markers.await.ok()??.measure_train(&last)?;
+        let tail = first_markers?.await.ok()??.measure_train(&last)?;
+        select_train(whole, tail, last_delay_seconds)
     }
 }
 
-/// Keeps [`Shared::uplink`] and the rate of `limiter` current. It starts at the upload limit.
-pub(crate) async fn run_uplink_probes(shared: Arc<Shared>, limiter: Arc<RateLimiter>) {
+/// Probes after `interval`, once there are enough connections.
+async fn wait_and_probe(
+    shared: &Shared,
+    limiter: &RateLimiter,
+    mut interval: Duration,
+    probe_rate: f64,
+) -> Option<Train> {
+    loop {
+        sleep(interval.mul_f64(rand::random_range(0.75..1.25))).await;
+        match Probe::select_connections(shared) {
+            Some(probe) => return probe.run(shared, limiter, probe_rate).await,
+            None => interval = SHORT_INTERVAL,
+        }
+    }
+}
+
+/// Keeps [`Shared::uplink`] and the rate of the upload limiter current. It starts at the upload limit.
+pub(crate) async fn run_uplink_probes(shared: Arc<Shared>, link_share: Arc<LinkShare>) {
+    let (limiter, mut overflow_rate) = (&link_share.limiter, link_share.overflow_rate.subscribe());
     let limit = limiter.get_bytes_per_second();
     let mut estimator = Estimator { limit, samples: VecDeque::new() };
-    let mut short_interval_count = 0;
+    let (mut short_interval_count, mut long_interval) = (0, LONG_INTERVAL);
     loop {
         let interval = if short_interval_count < MAX_SHORT_INTERVAL_COUNT {
             SHORT_INTERVAL
         } else {
             short_interval_count = 0;
-            LONG_INTERVAL
+            let next_interval = LONG_INTERVAL.min(2 * long_interval);
+            std::mem::replace(&mut long_interval, next_interval)
         };
-        sleep(interval.mul_f64(rand::random_range(0.75..1.25))).await;
-        let Some(probe) = Probe::select_connections(&shared) else { continue };
-        let train = probe.run(&shared, &limiter, estimator.get_probe_rate()).await;
-        let is_confirmed = train.is_some_and(|train| estimator.record_train(train));
-        short_interval_count =
-            if is_confirmed { MAX_SHORT_INTERVAL_COUNT } else { short_interval_count + 1 };
-        tracing::debug!(?train, samples = ?estimator.samples, "probed the uplink");
+        tokio::select! {
+            train = wait_and_probe(&shared, limiter, interval, estimator.get_probe_rate()) => {
+                let is_confirmed = train.is_some_and(|train| estimator.record_train(train));
+                short_interval_count =
+                    if is_confirmed { MAX_SHORT_INTERVAL_COUNT } else { short_interval_count + 1 };
+                tracing::debug!(?train, samples = ?estimator.samples, "probed the uplink");
+            }
+            Ok(()) = overflow_rate.changed() => {
+                let carried_rate = *overflow_rate.borrow_and_update();
+                estimator.record_overflow(carried_rate);
+                (short_interval_count, long_interval) = (0, RECOVERY_INTERVAL);
+                tracing::debug!(carried_rate, "the uplink's queue has overflowed");
+            }
+        }
         if let Some(estimate) = estimator.get_estimate() {
-            shared.uplink.0.store(estimate as u64, Ordering::Relaxed);
+            shared.uplink.set_bytes_per_second(estimate as u64);
             limiter.set_bytes_per_second(estimate);
         }
     }
@@ -251,5 +342,28 @@ mod tests {
             assert!(!estimator.record_train(train));
         }
         assert_eq!(estimator.get_estimate(), Some(LIMIT));
+    }
+
+    /// Returns a train of 20 Mbit/s.
+    fn create_train(byte_count: u64, answer_seconds: f64) -> Train {
+        Train { byte_count, send_seconds: byte_count as f64 / LIMIT, answer_seconds }
+    }
+
+    #[test]
+    fn lost_marker_does_not_confirm_the_probe_rate() {
+        let estimator = &mut Estimator { limit: LIMIT, samples: VecDeque::new() };
+        let tail = create_train(112_000, 0.0);
+        estimator.record_train(select_train(create_train(144_000, 2.0), tail, 2.0).unwrap());
+        assert_eq!(estimator.samples, [72_000.0]);
+        assert!(select_train(create_train(144_000, 0.06), tail, 2.0).is_none(), "a standing queue");
+    }
+
+    #[test]
+    fn overflow_lowers_the_estimate_at_once_and_probes_restore_it() {
+        let estimator = &mut Estimator { limit: LIMIT, samples: VecDeque::new() };
+        settle_estimate(estimator, LIMIT);
+        estimator.record_overflow(500_000.0);
+        assert_eq!(estimator.get_estimate(), Some(450_000.0));
+        assert_eq!(settle_estimate(estimator, LIMIT), Some(2_500_000));
     }
 }

@@ -107,6 +107,7 @@ pub(crate) fn receive_datagram(
     let mut routes = shared.nat.routes.lock();
     let route = routes.record_relay(source, relay);
     if packet_bytes != ANNOUNCEMENT_MARKER {
+        shared.nat.relayed_packet_bytes.fetch_add(contents.len() as u64, Ordering::Relaxed);
         let _ = inbox.try_send(Packets { source, packet_bytes: packet_bytes as usize, contents });
         return Ok(());
     }
@@ -167,6 +168,7 @@ pub(super) fn send_datagram(shared: &Arc<Shared>, target: PeerId, packets: Optio
         }
     }
     if let Some((connection, (packet_bytes, contents))) = connection.zip(packets) {
+        shared.nat.relayed_packet_bytes.fetch_add(contents.len() as u64, Ordering::Relaxed);
         submit(&connection, packet_bytes as u32, contents);
     }
 }

@@ -23,7 +23,11 @@ use super::{
     handshake::accept_connections,
     service::{EndpointKey, Nonce},
 };
-use crate::{quic::INITIAL_ROUND_TRIP, tls::ConnectionError, transport::Shared};
+use crate::{
+    quic::{INITIAL_ROUND_TRIP, JumpStartFactory},
+    tls::ConnectionError,
+    transport::Shared,
+};
 
 /// Its length differs from that of a nonce.
 const STREAM_PROTOCOL: &[u8] = b"dorado-stream/2";
@@ -79,7 +83,7 @@ impl QuicEndpoint {
         // `ack_frequency_config` must stay unset: noq 1.7 writes that frame without checking that the
         // packet has room, and panics. See `journal/dependency-audit.md`.
         let transport_config = QuicTransportConfig::builder()
-            .congestion_controller_factory(shared.congestion.clone())
+            .congestion_controller_factory(JumpStartFactory::new(shared.link_share.clone(), true))
             .initial_rtt(INITIAL_ROUND_TRIP)
             .max_concurrent_bidi_streams(1u32.into())
             .max_concurrent_uni_streams(0u32.into())

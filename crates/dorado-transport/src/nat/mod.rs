@@ -16,6 +16,7 @@ mod prepayment;
 mod reachability;
 mod recent_set;
 mod registration;
+mod relay_delay;
 mod relay_load;
 mod routes;
 mod service;
@@ -149,6 +150,9 @@ pub(crate) struct Nat {
     pub routes: Mutex<routes::Routes>,
     pub prepayment: prepayment::Prepayment,
     load_meter: Mutex<relay_load::LoadMeter>,
+    slow_relays: Mutex<relay_delay::SlowRelays>,
+    /// The bytes of this peer's own relayed packets in both directions, since they were last checked.
+    relayed_packet_bytes: AtomicU64,
     /// The relayed packets that wait for the QUIC endpoint.
     inbox: OnceLock<mpsc::Sender<datagrams::Packets>>,
     /// Started on first use, so that a peer that needs none pays nothing for it.
@@ -187,6 +191,8 @@ impl Nat {
             routes: Mutex::default(),
             prepayment: Default::default(),
             load_meter: Mutex::new(relay_load::LoadMeter::new()),
+            slow_relays: Mutex::default(),
+            relayed_packet_bytes: AtomicU64::new(0),
             inbox: OnceLock::new(),
             endpoint: OnceCell::new(),
             #[cfg(test)]

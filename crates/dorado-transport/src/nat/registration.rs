@@ -13,6 +13,7 @@ use tokio::{
 
 use super::{
     reachability::{find_other_listener, record_observed_ip, select_listener},
+    relay_delay::{find_faster_relay, list_other_relays},
     relay_load::{RelayOffer, create_offer},
     service::{RegisterReply, Request, call_service},
 };
@@ -159,10 +160,7 @@ async fn find_better_relay(
     offer: RelayOffer,
     comparison_count: usize,
 ) -> Option<(Contact, RegisterReply)> {
-    let mut others = shared.pool.lock().list_listeners(&[]);
-    others.retain(|other| other.id != relay.id);
-    others.shuffle(&mut rand::rng());
-    for other in others.into_iter().take(comparison_count) {
+    for other in list_other_relays(shared, relay.id).into_iter().take(comparison_count) {
         if let Ok(reply) = send_registration(shared, other, Some(offer), false).await {
             return Some((other, reply));
         }
@@ -170,10 +168,23 @@ async fn find_better_relay(
     None
 }
 
-/// Registers with `relay`, moves to any relay with a better offer, and returns when that fails.
+/// Registers with another relay once `relay` is measured to be slow, whatever their offers.
+async fn leave_slow_relay(shared: &Arc<Shared>, relay: Contact) -> (Contact, RegisterReply) {
+    loop {
+        let other = find_faster_relay(shared, relay.id).await;
+        if let Ok(reply) = send_registration(shared, other, None, false).await {
+            tracing::info!(address = %relay.address, "leaving a relay whose answers are late");
+            shared.nat.slow_relays.lock().record_relay(relay.id);
+            return (other, reply);
+        }
+    }
+}
+
+/// Registers with `relay`, moves to any relay with a better offer or delay, and returns when that fails.
 pub(super) async fn keep_relay(shared: &Arc<Shared>, mut relay: Contact) -> CallError {
     let mut result = send_registration(shared, relay, None, false).await;
     let mut is_new_relay = true;
+    let mut delay_monitor = Box::pin(leave_slow_relay(shared, relay));
     loop {
         let reply = match result {
             Ok(reply) => reply,
@@ -194,10 +205,12 @@ pub(super) async fn keep_relay(shared: &Arc<Shared>, mut relay: Contact) -> Call
         let better_relay = tokio::select! {
             renewed = renewal => Err(renewed),
             Some(better_relay) = comparison => Ok(better_relay),
+            faster_relay = &mut delay_monitor => Ok(faster_relay),
         };
         result = match better_relay {
             Ok((other, reply)) => {
                 (relay, is_new_relay) = (other, true);
+                delay_monitor.set(leave_slow_relay(shared, relay));
                 Ok(reply)
             }
             Err(renewed) => renewed,

@@ -2,6 +2,7 @@
 
 use std::{sync::atomic::Ordering, time::Duration};
 
+use dorado_core::wire::Added;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -17,6 +18,8 @@ const MAX_UPLINK_BYTES_PER_SECOND: u64 = 50_000_000 / 8;
 const FAIR_SHARE_DIVISOR: u64 = 8;
 /// A relay with this uptime counts as twice as slow as one that has run for long.
 const YOUNG_RELAY_SECONDS: f64 = 60.0;
+/// An upload limit that no measurement has confirmed counts as this many times the uplink.
+const UNMEASURED_DIVISOR: f64 = 16.0;
 /// A move changes a client's contact everywhere, so it must reduce the delay to this fraction.
 const MAX_DELAY_RATIO: f64 = 0.8;
 
@@ -26,17 +29,20 @@ pub(super) struct RelayOffer {
     pub uplink_bytes_per_second: u64,
     pub other_client_count: u32,
     pub uptime_seconds: u64,
+    /// True if `uplink_bytes_per_second` is only the upload limit.
+    pub is_unmeasured: Added<7401, bool>,
 }
 
 impl RelayOffer {
     /// Returns a value proportional to the queueing delay, which is the utilization (clients over
     /// uplink) times the transmission time of a message (1 over uplink). It omits the current
     /// traffic, which changes faster than clients should move. A peer that has just started has no
-    /// clients, but has not measured its uplink and is the most likely to stop.
+    /// clients, but is the most likely to stop.
     fn estimate_delay(self) -> f64 {
         let risk = 1.0 + YOUNG_RELAY_SECONDS / (1.0 + self.uptime_seconds as f64);
+        let divisor = if self.is_unmeasured.0 == Some(true) { UNMEASURED_DIVISOR } else { 1.0 };
         risk * (f64::from(self.other_client_count) + 1.0)
-            / (self.uplink_bytes_per_second as f64).powi(2)
+            / (self.uplink_bytes_per_second as f64 / divisor).powi(2)
     }
 
     /// Returns true if a client should leave the relay with the offer `current` for this one.
@@ -79,7 +85,14 @@ fn get_upload_rate(shared: &Shared) -> u64 {
 pub(super) fn create_offer(shared: &Shared, other_client_count: u32) -> RelayOffer {
     let uplink_bytes_per_second = get_upload_rate(shared).min(MAX_UPLINK_BYTES_PER_SECOND);
     let uptime_seconds = shared.started_at.elapsed().as_secs();
-    RelayOffer { uplink_bytes_per_second, other_client_count, uptime_seconds }
+    let is_unmeasured =
+        shared.upload_limiter.is_some() && shared.uplink.get_bytes_per_second().is_none();
+    RelayOffer {
+        uplink_bytes_per_second,
+        other_client_count,
+        uptime_seconds,
+        is_unmeasured: Added(Some(is_unmeasured)),
+    }
 }
 
 /// Returns the bytes per second that a new flow through this peer can expect.
@@ -105,6 +118,7 @@ mod tests {
                 uplink_bytes_per_second: uplinks_mbit[index] * 125_000,
                 other_client_count,
                 uptime_seconds: 3600,
+                is_unmeasured: Added::default(),
             };
             let mut moves = (0..N).flat_map(|old| (0..N).map(move |new| (old, new)));
             let Some((old, new)) = moves.find(|&(old, new)| {
@@ -125,6 +139,7 @@ mod tests {
             uplink_bytes_per_second: 2_500_000,
             other_client_count,
             uptime_seconds,
+            is_unmeasured: Added::default(),
         };
         assert!(!create_offer(0, 10).is_better_than(create_offer(3, 3600)));
         assert!(create_offer(3, 3600).is_better_than(create_offer(0, 10)));

@@ -19,7 +19,6 @@ use noq::congestion::{Controller, ControllerFactory, ControllerMetrics, CubicCon
 use noq_proto::RttEstimator;
 
 use super::link_share::LinkShare;
-use crate::limiter::RateLimiter;
 
 /// The rate of the first window without an upload limit: 5 Mbit/s.
 const DEFAULT_BYTES_PER_SECOND: f64 = 625_000.0;
@@ -45,15 +44,17 @@ const PACING_GAIN: f64 = 1.25;
 /// What CUBIC leaves of its window at a loss (RFC 9438, section 4.6).
 const CUBIC_BETA: f64 = 0.7;
 
-/// Builds the controllers of all paths of one peer.
+/// Builds the controllers of all paths of one endpoint.
 pub(crate) struct JumpStartFactory {
     /// `None` without an upload limit.
-    uplink: Option<LinkShare>,
+    uplink: Option<Arc<LinkShare>>,
+    /// True for the endpoint whose paths may cross a relay.
+    is_traversal: bool,
 }
 
 impl JumpStartFactory {
-    pub fn new(upload_limiter: Option<Arc<RateLimiter>>) -> Arc<JumpStartFactory> {
-        Arc::new(JumpStartFactory { uplink: upload_limiter.map(LinkShare::new) })
+    pub fn new(uplink: Option<Arc<LinkShare>>, is_traversal: bool) -> Arc<JumpStartFactory> {
+        Arc::new(JumpStartFactory { uplink, is_traversal })
     }
 }
 
@@ -66,6 +67,7 @@ impl fmt::Debug for JumpStartFactory {
 impl ControllerFactory for JumpStartFactory {
     fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
         let mut controller = JumpStart {
+            path_id: (!self.is_traversal).then(rand::random),
             factory: self,
             cubic: build_cubic(STANDARD_WINDOW_BYTES, now, mtu),
             mtu,
@@ -102,6 +104,8 @@ struct LossRound {
 #[derive(Debug)]
 struct JumpStart {
     factory: Arc<JumpStartFactory>,
+    /// `None` if the path may cross a relay.
+    path_id: Option<u64>,
     cubic: Box<dyn Controller>,
     mtu: u16,
     first_window_bytes: u64,
@@ -179,7 +183,7 @@ impl Controller for JumpStart {
     fn on_end_acks(&mut self, now: Instant, flight_bytes: u64, _: bool, _: Option<u64>) {
         if let Some(uplink) = self.factory.uplink.as_ref().filter(|_| self.acknowledged_bytes > 0) {
             let byte_count = std::mem::take(&mut self.acknowledged_bytes);
-            uplink.record_acknowledgement(byte_count, self.queue_delay, now);
+            uplink.record_acknowledgement(self.path_id, byte_count, self.queue_delay, now);
         }
         self.flight_bytes = flight_bytes;
     }
@@ -193,6 +197,9 @@ impl Controller for JumpStart {
         lost_bytes: u64,
         packet_number: u64,
     ) {
+        if let Some((uplink, path_id)) = self.factory.uplink.as_ref().zip(self.path_id) {
+            uplink.record_loss(path_id, lost_bytes);
+        }
         let window_bytes = self.window();
         self.loss_round.take_if(|round| sent > round.started_at);
         let round = self.loss_round.get_or_insert_with(|| {
@@ -261,6 +268,7 @@ impl Controller for JumpStart {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::limiter::RateLimiter;
 
     const ROUND_TRIP: Duration = Duration::from_millis(80);
     const PACKET_BYTES: u16 = 1200;
@@ -269,7 +277,7 @@ mod tests {
 
     /// Returns a controller that has sent `packet_count` packets after its handshake.
     fn send_first_flight(limit: Option<u64>, packet_count: u64, now: Instant) -> JumpStart {
-        let factory = JumpStartFactory::new(limit.map(RateLimiter::new));
+        let factory = JumpStartFactory::new(limit.map(RateLimiter::new).map(LinkShare::new), false);
         let mut controller: JumpStart =
             *factory.build(now, PACKET_BYTES).into_any().downcast().unwrap();
         controller.record_round_trip(now, ROUND_TRIP);

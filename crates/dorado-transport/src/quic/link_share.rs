@@ -11,7 +11,9 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
+use super::overflow::OverflowDetector;
 use crate::limiter::RateLimiter;
 
 const INTERVAL: Duration = Duration::from_millis(200);
@@ -79,16 +81,43 @@ impl ShareController {
 /// The upload limiter, and the share of its rate that the peer takes.
 pub(crate) struct LinkShare {
     pub limiter: Arc<RateLimiter>,
+    /// The bytes per second that the link carried during its last overflow.
+    pub overflow_rate: watch::Sender<f64>,
     controller: Mutex<ShareController>,
+    overflow_detector: Mutex<OverflowDetector>,
 }
 
 impl LinkShare {
-    pub fn new(limiter: Arc<RateLimiter>) -> LinkShare {
-        LinkShare { limiter, controller: Mutex::new(ShareController::new(Instant::now())) }
+    pub fn new(limiter: Arc<RateLimiter>) -> Arc<LinkShare> {
+        Arc::new(LinkShare {
+            limiter,
+            overflow_rate: watch::Sender::default(),
+            controller: Mutex::new(ShareController::new(Instant::now())),
+            overflow_detector: Mutex::new(OverflowDetector::new(Instant::now())),
+        })
+    }
+
+    /// Records lost bytes of a path that crosses no relay.
+    pub fn record_loss(&self, path_id: u64, byte_count: u64) {
+        self.overflow_detector.lock().record_loss(path_id, byte_count);
     }
 
     /// Records an acknowledgement of any connection, whose round trip exceeded the shortest by `queue_delay`.
-    pub fn record_acknowledgement(&self, byte_count: u64, queue_delay: Duration, now: Instant) {
+    /// `path_id` is `None` if the path may cross a relay.
+    pub fn record_acknowledgement(
+        &self,
+        path_id: Option<u64>,
+        byte_count: u64,
+        queue_delay: Duration,
+        now: Instant,
+    ) {
+        let rate = self.overflow_detector.lock().record_acknowledgement(
+            path_id,
+            byte_count,
+            queue_delay,
+            now,
+        );
+        rate.into_iter().for_each(|rate| _ = self.overflow_rate.send_replace(rate));
         let mut controller = self.controller.lock();
         if controller.record_sample(byte_count, queue_delay, now) {
             self.limiter

@@ -8,6 +8,7 @@
 
 mod congestion;
 mod link_share;
+mod overflow;
 mod send_backlog;
 mod stream;
 
@@ -31,6 +32,7 @@ use tokio::{
 
 pub(crate) use self::{
     congestion::JumpStartFactory,
+    link_share::LinkShare,
     stream::{QuicStream, TraversalConnection},
 };
 use crate::{

@@ -50,6 +50,27 @@ async fn only_client_of_a_slow_relay_moves_to_a_fast_one_that_has_more_clients()
 }
 
 #[tokio::test]
+async fn client_prefers_a_measured_uplink_to_a_higher_upload_limit() {
+    let (unmeasured_relay, measured_relay) = (start_relay(20).await, start_relay(5).await);
+    measured_relay.get_shared().uplink.set_bytes_per_second(625_000);
+    let client = TestPeer::start().await;
+    client.assert_echo(measured_relay.destination).await;
+    crate::nat::start_registration(client.get_shared(), unmeasured_relay.destination);
+    wait_for_relay(&client, &measured_relay).await;
+}
+
+#[tokio::test]
+async fn client_leaves_a_relay_with_the_best_offer_if_its_answers_are_late() {
+    let (late_relay, other_relay) = (start_relay(20).await, start_relay(5).await);
+    let (client, proxy) = (TestPeer::start().await, Proxy::start(late_relay.destination).await);
+    client.assert_echo(other_relay.destination).await;
+    crate::nat::start_registration(client.get_shared(), proxy.destination);
+    wait_for_relay(&client, &late_relay).await;
+    proxy.delay.send_replace(SHORT_TIMEOUT);
+    wait_for_relay(&client, &other_relay).await;
+}
+
+#[tokio::test]
 async fn path_is_direct_once_a_hole_is_punched() {
     let relay = start_relay(20).await;
     let (caller, callee) = (start_client(&relay).await, start_client(&relay).await);
