@@ -49,6 +49,9 @@ pub(crate) enum ConnectionError {
     Silence(std::time::Duration),
     #[error("expected peer {expected}, but peer {actual} answered")]
     WrongPeer { expected: PeerId, actual: PeerId },
+    /// The peer that has answered has another address, and no connection to the expected one.
+    #[error("expected peer {expected}, but peer {actual} answered")]
+    WrongAddress { expected: PeerId, actual: PeerId },
     #[error("the transport was shut down")]
     Shutdown,
     #[error("the peer has not found its address yet")]
@@ -119,6 +122,7 @@ impl ConnectionError {
             | EndOfStream
             | Silence(_)
             | WrongPeer { .. }
+            | WrongAddress { .. }
             | Shutdown
             | Busy
             | Evicted
@@ -143,7 +147,9 @@ impl ConnectionError {
             Io(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
                 CallError::Absent(format!("{address}: {self}"))
             }
-            WrongPeer { .. } => CallError::Absent(format!("{address}: {self}")),
+            WrongPeer { .. } | WrongAddress { .. } => {
+                CallError::Absent(format!("{address}: {self}"))
+            }
             _ => CallError::Unreachable(format!("{address}: {self}")),
         }
     }

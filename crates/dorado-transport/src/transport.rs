@@ -416,9 +416,15 @@ pub(crate) async fn run_connection(
     use ConnectionError::*;
     let failure_cost = match &result {
         Ok(()) => None,
-        Err(Io(_) | EndOfStream | WrongPeer { .. } | NoAddress | Relay(_) | Evicted) => {
-            Some(FailureCost::Low)
-        }
+        Err(
+            Io(_)
+            | EndOfStream
+            | WrongPeer { .. }
+            | WrongAddress { .. }
+            | NoAddress
+            | Relay(_)
+            | Evicted,
+        ) => Some(FailureCost::Low),
         Err(_) => Some(FailureCost::High),
     };
     let error = match result {

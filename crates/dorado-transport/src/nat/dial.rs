@@ -34,7 +34,48 @@ const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const HAIRPIN_TIMEOUT_DIVISOR: u32 = 5;
 
 /// Returns a session with `destination` for the connection `id`, over the best path that there is.
+///
+/// A router may pass TCP and UDP for one port to different machines. Only TCP verifies addresses, so only
+/// the peer that answers over TCP can show that `destination` is absent.
 pub(crate) async fn dial_destination(
+    shared: &Arc<Shared>,
+    id: u64,
+    destination: Destination,
+) -> Result<Box<Session>, ConnectionError> {
+    match dial_any_path(shared, id, destination).await {
+        Err(ConnectionError::WrongAddress { .. }) => {
+            Box::pin(redial_over_tcp(shared, id, destination)).await
+        }
+        result => result,
+    }
+}
+
+async fn redial_over_tcp(
+    shared: &Arc<Shared>,
+    id: u64,
+    destination: Destination,
+) -> Result<Box<Session>, ConnectionError> {
+    wait_for_socket(shared, id).await?;
+    let dial =
+        async { Session::dial(destination.address, &shared.credentials).await.map(Box::new) };
+    let session = apply_timeout(shared.get_silence_timeout(), dial).await?;
+    continue_from_listener(shared, id, destination, session).await
+}
+
+/// Counts the dial of the connection `id`, which has waited for an introduction, as a socket again.
+async fn wait_for_socket(shared: &Shared, id: u64) -> Result<(), ConnectionError> {
+    let wait = async {
+        while !shared.pool.lock().finish_introduction(id) {
+            tokio::time::sleep(ROOM_POLL_INTERVAL).await;
+        }
+        Ok(())
+    };
+    apply_timeout(2 * shared.get_silence_timeout(), wait)
+        .await
+        .map_err(ConnectionError::attribute_to_traversal)
+}
+
+async fn dial_any_path(
     shared: &Arc<Shared>,
     id: u64,
     Destination { address, peer }: Destination,
@@ -70,6 +111,16 @@ pub(crate) async fn dial_destination(
         Some(session) => session,
         None => dial_listener(timeout).await?,
     };
+    continue_from_listener(shared, id, Destination { address, peer }, session).await
+}
+
+/// Returns `session` if it is with the destination, and otherwise takes its peer for the destination's relay.
+async fn continue_from_listener(
+    shared: &Arc<Shared>,
+    id: u64,
+    Destination { address, peer }: Destination,
+    session: Box<Session>,
+) -> Result<Box<Session>, ConnectionError> {
     shared.pool.lock().record_listener(address, session.peer);
     shared.nat.dialled_listeners.lock().insert(Contact { id: session.peer, address });
     match peer.filter(|target| *target != session.peer) {
@@ -213,12 +264,8 @@ async fn request_introduction(
             let Some(handshake) = handshake else { return Ok(None) };
             shared.pool.lock().record_relayed_packets(relay);
             shared.nat.routes.lock().record_relay(target, relay).restart(Some(address));
-            let dial = async {
-                while !shared.pool.lock().finish_introduction(id) {
-                    tokio::time::sleep(ROOM_POLL_INTERVAL).await;
-                }
-                handshake.finish(&server_flight).await.map(Box::new)
-            };
+            wait_for_socket(shared, id).await?;
+            let dial = async { handshake.finish(&server_flight).await.map(Box::new) };
             // Each round trip passes through the relay, and so takes twice as long.
             let session = apply_timeout(2 * shared.get_silence_timeout(), dial).await;
             let session = session.map_err(ConnectionError::attribute_to_traversal)?;
@@ -227,10 +274,11 @@ async fn request_introduction(
                 false => Err(ConnectionError::WrongPeer { expected: target, actual: session.peer }),
             }
         }
-        ConnectReply::NotConnected(relay_address) => {
-            if relay_address != Some(address) {
-                shared.pool.lock().forget_listener(address);
-            }
+        ConnectReply::NotConnected(relay_address) if relay_address != Some(address) => {
+            shared.pool.lock().forget_listener(address);
+            Err(ConnectionError::WrongAddress { expected: target, actual: relay })
+        }
+        ConnectReply::NotConnected(_) => {
             Err(ConnectionError::WrongPeer { expected: target, actual: relay })
         }
     }

@@ -9,6 +9,7 @@ mod datagram_queue;
 mod datagrams;
 mod dial;
 mod endpoint;
+mod firewall;
 mod handshake;
 mod observation;
 mod port_mapping;
@@ -134,6 +135,8 @@ pub(crate) struct Nat {
     pub has_direct_input: AtomicBool,
     /// True if the last probe has shown whether this peer can be dialled.
     is_probe_conclusive: AtomicBool,
+    /// True if that probe has reached this peer, but those of other helpers have not.
+    is_firewalled: AtomicBool,
     /// The last peer whose probe showed that it has dialled `own_address`, and that connection's id.
     address_confirmation: Mutex<Option<(PeerId, u64)>>,
     port_mapping: port_mapping::PortMapping,
@@ -180,6 +183,7 @@ impl Nat {
             has_accepted_session: AtomicBool::new(false),
             has_direct_input: AtomicBool::new(false),
             is_probe_conclusive: AtomicBool::new(false),
+            is_firewalled: AtomicBool::new(false),
             address_confirmation: Mutex::default(),
             port_mapping: Default::default(),
             pending_probe: Mutex::default(),
@@ -213,6 +217,19 @@ impl Nat {
         direct_ip
             .or(observed_ip)
             .or(Some(self.listen_address.ip()).filter(|ip| !ip.is_unspecified()))
+    }
+
+    /// Returns false if other peers dial neither this peer nor its port. A QUIC handshake is then meant
+    /// for another machine, whose router forwards that port only for TCP.
+    pub fn is_udp_port_advertised(&self) -> bool {
+        let OwnAddress { reachability, address } = self.get_own_address();
+        match reachability {
+            Reachability::Relayed => false,
+            Reachability::Mapped => {
+                address.is_some_and(|address| address.port() == self.listen_address.port())
+            }
+            _ => true,
+        }
     }
 
     pub fn set_configured_address(&self, address: SocketAddr) {

@@ -22,6 +22,7 @@ use tokio::{
 };
 
 use super::{
+    firewall::FirewallCheck,
     observation::run_observations,
     port_mapping::run_port_mapping,
     registration::run_registration,
@@ -92,6 +93,7 @@ async fn run_probes(shared: &Arc<Shared>, candidates: watch::Sender<Option<Vec<C
     // Those of them that have answered, as one on this peer's own LAN does.
     let mut fallback_relays = Vec::new();
     let mut retry_delay = MIN_RETRY_DELAY;
+    let mut firewall_check = FirewallCheck::default();
     loop {
         let helper = if tried_helpers.is_empty() {
             let has_helper = find_other_listener(shared, &[]).is_some();
@@ -134,11 +136,21 @@ async fn run_probes(shared: &Arc<Shared>, candidates: watch::Sender<Option<Vec<C
         (tried_helpers, fallback_relays, retry_delay) = (Vec::new(), Vec::new(), MIN_RETRY_DELAY);
         let has_moved = record_observed_ip(shared, reply.observed_ip);
         let mut probe_timeouts = DIRECT_PROBE_TIMEOUTS;
-        if is_reached {
+        let address = SocketAddr::new(reply.observed_ip, port);
+        let blocked_helpers = match is_reached {
+            true => firewall_check.find_blocked_helpers(shared, helper, address).await,
+            false => None,
+        };
+        nat.is_firewalled.store(blocked_helpers.is_some(), Ordering::Relaxed);
+        if is_reached && blocked_helpers.is_none() {
             let reachability = mapped_port.map_or(Reachability::Direct, |_| Reachability::Mapped);
-            nat.update_own_address(|_| true, reachability, Some((reply.observed_ip, port).into()));
+            nat.update_own_address(|_| true, reachability, Some(address));
             (failure_count, last_helper) = (0, Some(helper));
+            if firewall_check.is_first_check_pending() {
+                probe_timeouts = 1;
+            }
         } else if nat.get_own_address().reachability.is_direct()
+            && !is_reached
             && !has_moved
             && failure_count < MAX_FAILURE_COUNT
         {
@@ -149,7 +161,9 @@ async fn run_probes(shared: &Arc<Shared>, candidates: watch::Sender<Option<Vec<C
         } else {
             let was_mapped = nat.get_own_address().reachability == Reachability::Mapped;
             nat.update_own_address(Reachability::is_direct, Reachability::Unknown, None);
-            candidates.send_replace(Some([reply.listeners, vec![helper]].concat()));
+            candidates.send_replace(Some(
+                blocked_helpers.unwrap_or([reply.listeners, vec![helper]].concat()),
+            ));
             nat.port_mapping.request_mapping(was_mapped);
             probe_timeouts = RELAYED_PROBE_TIMEOUTS;
         }
@@ -164,7 +178,7 @@ async fn run_probes(shared: &Arc<Shared>, candidates: watch::Sender<Option<Vec<C
 }
 
 /// Returns the helper's reply, and true if its nonce has arrived at the listener.
-async fn send_probe(
+pub(super) async fn send_probe(
     shared: &Arc<Shared>,
     helper: Contact,
     port: u16,
@@ -211,6 +225,7 @@ fn adopt_dialled_address(shared: &Shared, sender: PeerId, address: SocketAddr) {
             _ if own.reachability == Reachability::Configured => false,
             _ if own.reachability == Reachability::Relayed => false,
             (false, true) => false,
+            _ if is_verified && nat.is_firewalled.load(Ordering::Relaxed) => false,
             _ if own.reachability == Reachability::Unknown => true,
             (true, false) => !is_verified,
             _ => !is_verified && (!is_confirmed || old == address),
@@ -240,6 +255,10 @@ pub(super) async fn answer_probe(
         let slot = HandshakeSlot::reserve(shared, address.ip());
         let _slot = slot.ok_or("the helper is at its connection limit")?;
         let send_nonce = async {
+            #[cfg(test)]
+            if *shared.unreachable_address.lock() == Some(address) {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
             let message = [&[PROBE_MARKER][..], &nonce].concat();
             TcpStream::connect(address).await?.write_all(&message).await
         };

@@ -221,7 +221,8 @@ async fn accept_connections(shared: Weak<Shared>, endpoint: Endpoint) {
             incoming.refuse();
             continue;
         }
-        match reserve_slot(&shared, source.ip()) {
+        let is_advertised = shared.nat.is_udp_port_advertised();
+        match is_advertised.then(|| reserve_slot(&shared, source.ip())).flatten() {
             Some(slot) => drop(tokio::spawn(accept_connection(shared, incoming, source, slot))),
             None => incoming.refuse(),
         }

@@ -191,7 +191,10 @@ struct Proxy {
 
 impl Proxy {
     async fn start(target: Destination) -> Proxy {
-        let listener = TcpListener::bind(get_loopback_address()).await.unwrap();
+        Proxy::start_on(TcpListener::bind(get_loopback_address()).await.unwrap(), target)
+    }
+
+    fn start_on(listener: TcpListener, target: Destination) -> Proxy {
         let proxy = Proxy {
             destination: Destination { address: listener.local_addr().unwrap(), ..target },
             delay: Default::default(),

@@ -389,3 +389,45 @@ async fn relayed_peer_keeps_a_write_quorum_connected_at_a_low_connection_limit()
     let redial_count = count_redials(18).await;
     assert!(redial_count <= 2, "{redial_count} of 14 calls have waited for a dial");
 }
+
+#[tokio::test]
+async fn peer_that_only_its_first_helper_can_dial_takes_a_relay() {
+    let site_helper = start_peer(create_options(LONG_TIMEOUT)).await;
+    let peer = start_discovering_peer(5 * SHORT_TIMEOUT).await;
+    peer.assert_echo(site_helper.destination).await;
+    wait_for_reachability(&peer, Reachability::Direct).await;
+    let outside_helpers = join_all([(); 2].map(|()| TestPeer::start())).await;
+    for helper in &outside_helpers {
+        *helper.get_shared().unreachable_address.lock() = Some(peer.destination.address);
+        peer.assert_echo(helper.destination).await;
+    }
+    wait_for_reachability(&peer, Reachability::Relayed).await;
+}
+
+/// Returns a port whose TCP connections reach `tcp_target`, and whose UDP packets reach `udp_target`.
+async fn start_split_port(tcp_target: &TestPeer, udp_target: &TestPeer) -> Destination {
+    loop {
+        let address = UdpProxy::start(udp_target.destination).await.destination.address;
+        if let Ok(listener) = TcpListener::bind(address).await {
+            return Proxy::start_on(listener, tcp_target.destination).destination;
+        }
+    }
+}
+
+#[tokio::test]
+async fn peer_is_not_absent_if_another_machine_answers_on_its_udp_port() {
+    let (caller, other) =
+        (start_quic_peer(LONG_TIMEOUT).await, start_quic_peer(LONG_TIMEOUT).await);
+    let target = TestPeer::start().await;
+    caller.assert_echo(start_split_port(&target, &other).await).await;
+    assert_eq!((target.get_request_count(), other.get_request_count()), (1, 0));
+}
+
+#[tokio::test]
+async fn relayed_peer_leaves_a_dial_of_its_udp_port_to_the_owner_of_the_tcp_port() {
+    let (caller, target) = (start_quic_peer(LONG_TIMEOUT).await, start_public_peer(32).await);
+    let other = start_relayed_peer(&target).await;
+    *caller.get_shared().tcp_dial_delay.lock() = SHORT_TIMEOUT;
+    caller.assert_echo(Destination { peer: None, ..start_split_port(&target, &other).await }).await;
+    assert_eq!(other.get_request_count(), 0);
+}
