@@ -18,7 +18,7 @@ use std::{
 use noq::congestion::{Controller, ControllerFactory, ControllerMetrics, CubicConfig};
 use noq_proto::RttEstimator;
 
-use super::link_share::LinkShare;
+use super::{link_share::LinkShare, min_round_trip::MinRoundTrip};
 
 /// The rate of the first window without an upload limit: 5 Mbit/s.
 const DEFAULT_BYTES_PER_SECOND: f64 = 625_000.0;
@@ -109,7 +109,7 @@ struct JumpStart {
     cubic: Box<dyn Controller>,
     mtu: u16,
     first_window_bytes: u64,
-    min_round_trip: Option<Duration>,
+    min_round_trip: Option<MinRoundTrip>,
     /// What the last round trip took longer than the shortest.
     queue_delay: Duration,
     /// The bytes of the acknowledgement that is being applied.
@@ -128,15 +128,18 @@ impl JumpStart {
     fn update_first_window(&mut self) {
         let limiter = self.factory.uplink.as_ref().map(|uplink| &uplink.limiter);
         let rate = limiter.map_or(DEFAULT_BYTES_PER_SECOND, |limit| limit.get_bytes_per_second());
-        let seconds = self.min_round_trip.unwrap_or(DEFAULT_ROUND_TRIP).as_secs_f64();
+        let seconds = self
+            .min_round_trip
+            .map_or(DEFAULT_ROUND_TRIP, MinRoundTrip::get_duration)
+            .as_secs_f64();
         self.first_window_bytes = ((rate * seconds * FIRST_WINDOW_ROUND_TRIPS) as u64)
             .clamp(STANDARD_WINDOW_BYTES, MAX_FIRST_WINDOW_BYTES);
     }
 
     fn record_round_trip(&mut self, now: Instant, round_trip: Duration) {
-        let min_round_trip = self.min_round_trip.map_or(round_trip, |time| time.min(round_trip));
-        (self.min_round_trip, self.queue_delay) =
-            (Some(min_round_trip), round_trip - min_round_trip);
+        let minimum = self.min_round_trip.get_or_insert(MinRoundTrip::new(now, round_trip));
+        minimum.record_sample(now, round_trip);
+        self.queue_delay = round_trip - minimum.get_duration();
         self.update_first_window();
         if self.congested_at.is_none() && self.cubic.window() < self.first_window_bytes {
             self.cubic = build_cubic(self.first_window_bytes, now, self.mtu);
@@ -246,8 +249,9 @@ impl Controller for JumpStart {
         let mut metrics = self.cubic.metrics();
         metrics.congestion_window = self.window();
         let paced_bytes = PACING_GAIN * self.window() as f64;
-        metrics.pacing_rate =
-            self.min_round_trip.map(|time| (paced_bytes / time.as_secs_f64().max(1e-4)) as u64);
+        metrics.pacing_rate = self
+            .min_round_trip
+            .map(|time| (paced_bytes / time.get_duration().as_secs_f64().max(1e-4)) as u64);
         metrics
     }
 
@@ -310,6 +314,16 @@ mod tests {
             let now = Instant::now();
             let controller = &mut JumpStart { queue_delay, ..send_first_flight(limit, 200, now) };
             assert!(lose_packets(controller, 2, now).abs_diff(expected) <= 1, "{controller:?}");
+        }
+    }
+
+    #[test]
+    fn longer_route_counts_as_a_queue_for_at_most_a_minute() {
+        let now = Instant::now();
+        let controller = &mut send_first_flight(LIMIT, 0, now);
+        for second in 1..=60 {
+            controller.record_round_trip(now + Duration::from_secs(second), 2 * ROUND_TRIP);
+            assert_eq!(controller.queue_delay, ROUND_TRIP * u32::from(second < 60), "{second} s");
         }
     }
 

@@ -8,6 +8,7 @@
 
 mod congestion;
 mod link_share;
+mod min_round_trip;
 mod overflow;
 mod send_backlog;
 mod stream;
