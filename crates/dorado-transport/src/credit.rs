@@ -290,7 +290,7 @@ mod tests {
         }
 
         fn collect_grants(&mut self) {
-            let (throttle, mut signals) = (Throttle { pacer: None, limit: None }, Vec::new());
+            let (throttle, mut signals) = (Throttle::default(), Vec::new());
             let context = &mut Context::from_waker(Waker::noop());
             self.issuer.update_foreground_window(&self.decoder, PathState::default());
             self.issuer.poll_grants(context, &throttle, &self.decoder, &mut signals);

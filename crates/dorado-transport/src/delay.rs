@@ -1,6 +1,6 @@
 //! The queueing delay of each direction of one connection.
 //!
-//! A sender puts timestamps among its background frames. The receiver subtracts each from its own
+//! A sender puts timestamps among its paced frames. The receiver subtracts each from its own
 //! clock, and the excess over the recent minimum is queueing delay, whatever the clocks' offset. It
 //! reports that to the sender. The minimum expires, so clock drift and route changes do not add up.
 
@@ -90,8 +90,8 @@ impl DelayMeter {
         DelaySample { delay_ms, delivered_bytes }
     }
 
-    /// Appends the signals that are due with a batch. `has_background` describes that batch.
-    pub fn append_signals(&mut self, has_background: bool, signals: &mut Vec<Header>) {
+    /// Appends the signals that are due with a batch. `has_paced_frames` describes that batch.
+    pub fn append_signals(&mut self, has_paced_frames: bool, signals: &mut Vec<Header>) {
         if let Some(delay_ms) = self.unreported_delay_ms.take() {
             let unit_count = (self.unreported_bytes / REPORT_UNIT_BYTES).min(u16::MAX.into());
             self.unreported_bytes -= unit_count * REPORT_UNIT_BYTES;
@@ -99,7 +99,7 @@ impl DelayMeter {
             signals.push(Header { call_id, ..Header::new_signal(FrameKind::DelayReport) });
         }
         // The first timestamp leaves at once, so that the minimum predates this connection's queue.
-        let is_due = |sent_at: Instant| has_background && sent_at.elapsed() >= TIMESTAMP_INTERVAL;
+        let is_due = |sent_at: Instant| has_paced_frames && sent_at.elapsed() >= TIMESTAMP_INTERVAL;
         if self.timestamp_sent_at.is_none_or(is_due) {
             let now = *self.timestamp_sent_at.insert(Instant::now());
             let call_id = (now - self.created_at).as_micros() as u32;

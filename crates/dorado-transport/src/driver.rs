@@ -72,11 +72,15 @@ impl Limiters {
         let Receiver { shared, is_relayed, delay_meter, .. } = receiver;
         let create_throttle = |pacers: &Pacers, limit: Option<Arc<RateLimiter>>| Throttle {
             pacer: delay_meter.is_some().then(|| pacers.get_pacer(*is_relayed).limiter.clone()),
+            relay: None,
             limit,
         };
         let download_limiter = shared.download_limiter.clone().filter(|_| !is_relayed);
         Limiters {
-            upload: create_throttle(&shared.upload_pacers, shared.upload_limiter.clone()),
+            upload: Throttle {
+                relay: is_relayed.then(|| shared.nat.relay_share.limiter.clone()),
+                ..create_throttle(&shared.upload_pacers, shared.upload_limiter.clone())
+            },
             download: create_throttle(&shared.download_pacers, download_limiter),
         }
     }
@@ -320,6 +324,12 @@ impl Driver {
             };
             limiter.settle_reservation(allowances.iter().sum(), used_bytes);
         }
+        if let Some(limiter) = &self.limiters.upload.relay {
+            let control_bytes = allowances[TrafficClass::Control.get_priority_index()];
+            let used_bytes = wire_bytes + self.overhead.get_header_bytes(wire_bytes);
+            limiter
+                .settle_reservation(allowances.iter().sum::<usize>() - control_bytes, used_bytes);
+        }
         if let Some(limiter) = &self.limiters.upload.pacer {
             let reserved_bytes: usize = (TrafficClass::ALL.into_iter().zip(allowances))
                 .filter_map(|(class, byte_count)| class.is_background().then_some(byte_count))
@@ -348,9 +358,11 @@ impl Driver {
         sendable_bytes: PerClass<usize>,
     ) -> PerClass<usize> {
         let connection = &self.receiver.connection;
+        let max_batch_bytes = self.stream.socket.get_max_batch_bytes().unwrap_or(usize::MAX);
         TrafficClass::ALL.map(|class| {
             let index = class.get_priority_index();
-            let (throttle, max_bytes) = (&self.limiters.upload, sendable_bytes[index]);
+            let (throttle, max_bytes) =
+                (&self.limiters.upload, sendable_bytes[index].min(max_batch_bytes));
             if max_bytes == 0 || !throttle.is_applied_to(class) {
                 return max_bytes;
             }
@@ -376,8 +388,11 @@ impl Driver {
         credit_issuer.update_foreground_window(decoder, path);
         credit_issuer.poll_grants(context, &self.limiters.download, decoder, &mut signals);
         if let Some(meter) = delay_meter {
-            let has_background = batch.iter().any(|chunk| chunk.header.is_paced());
-            meter.append_signals(has_background, &mut signals);
+            let is_paced = |Chunk { header, .. }: &Chunk| {
+                header.is_paced()
+                    || path.is_relayed && header.uses_credit() && header.remaining_bytes > 0
+            };
+            meter.append_signals(batch.iter().any(is_paced), &mut signals);
         }
         if delay_meter.is_some() {
             signals.extend(self.receiver.connection.take_backlog_report());

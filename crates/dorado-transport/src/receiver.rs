@@ -124,6 +124,9 @@ impl Receiver {
             }
             FrameKind::DelayReport => {
                 let sample = DelaySample::decode(header.call_id);
+                if self.is_relayed {
+                    self.shared.nat.relay_share.record_delay(self.connection.id, sample.delay_ms);
+                }
                 self.record_sample(&self.shared.upload_pacers, &self.shared.sent_bytes, sample);
             }
             FrameKind::Ping => self.is_pong_due = true,
@@ -154,6 +157,10 @@ impl Receiver {
     }
 
     fn record_sample(&self, pacers: &Pacers, counters: &[AtomicU64; 4], sample: DelaySample) {
+        // A relayed connection times its foreground frames too, which show no background rate.
+        if self.is_relayed && sample.delivered_bytes == 0 {
+            return;
+        }
         let counter = &counters[TrafficClass::Foreground.get_counter_index()];
         let pacer = pacers.get_pacer(self.is_relayed);
         pacer.record_sample(self.connection.id, sample, counter.load(Ordering::Relaxed));

@@ -144,6 +144,12 @@ impl Socket {
         matches!(self, Socket::Quic(stream) if stream.is_relayed())
     }
 
+    /// Returns the bound on the bytes of one class in a batch, if the path is slow enough to need one.
+    pub fn get_max_batch_bytes(&self) -> Option<usize> {
+        let Socket::Quic(stream) = self else { return None };
+        stream.get_max_batch_bytes()
+    }
+
     pub fn poll_readable(&mut self, context: &mut Context) -> Poll<Result<(), ConnectionError>> {
         match self {
             Socket::Tcp(socket) => socket.poll_read_ready(context).map_err(Into::into),

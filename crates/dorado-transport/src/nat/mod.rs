@@ -19,6 +19,7 @@ mod recent_set;
 mod registration;
 mod relay_delay;
 mod relay_load;
+mod relay_share;
 mod routes;
 mod service;
 
@@ -152,6 +153,7 @@ pub(crate) struct Nat {
     open_offers: Mutex<FxHashMap<service::Nonce, oneshot::Sender<iroh::endpoint::Incoming>>>,
     pub routes: Mutex<routes::Routes>,
     pub prepayment: prepayment::Prepayment,
+    pub relay_share: relay_share::RelayShare,
     load_meter: Mutex<relay_load::LoadMeter>,
     slow_relays: Mutex<relay_delay::SlowRelays>,
     /// The bytes of this peer's own relayed packets in both directions, since they were last checked.
@@ -194,6 +196,7 @@ impl Nat {
             open_offers: Mutex::default(),
             routes: Mutex::default(),
             prepayment: Default::default(),
+            relay_share: relay_share::RelayShare::new(),
             load_meter: Mutex::new(relay_load::LoadMeter::new()),
             slow_relays: Mutex::default(),
             relayed_packet_bytes: AtomicU64::new(0),

@@ -194,6 +194,11 @@ pub(super) async fn keep_relay(shared: &Arc<Shared>, mut relay: Contact) -> Call
         pin_connection(shared, relay.id);
         shared.pool.lock().own_relay = Some(Contact { address: reply.relay_address, ..relay });
         record_observed_ip(shared, reply.observed_ip);
+        shared
+            .nat
+            .relay_share
+            .limiter
+            .set_bytes_per_second(reply.offer.uplink_bytes_per_second.max(1) as f64);
         shared.nat.update_own_address(|old| !old.is_direct(), Reachability::Relayed, address);
         let comparison_count = if is_new_relay { INITIAL_COMPARISON_COUNT } else { 1 };
         if std::mem::take(&mut is_new_relay) {

@@ -226,6 +226,10 @@ impl QuicStream {
         Poll::Ready(Ok(()))
     }
 
+    pub fn get_max_batch_bytes(&self) -> Option<usize> {
+        self.backlog.get_max_batch_bytes()
+    }
+
     pub fn poll_write(&mut self, context: &mut Context, buffer: &[u8]) -> Poll<io::Result<usize>> {
         ready!(self.backlog.poll_room(context, &self.connection));
         let byte_count = ready!(Pin::new(&mut self.sender).poll_write(context, buffer))?;

@@ -132,6 +132,24 @@ async fn relayed_background_call_yields_to_a_direct_foreground_call() {
     assert!(forwarded_bytes < 200_000, "forwarded_bytes={forwarded_bytes}");
 }
 
+/// It counts the bytes that precede the small call, and not their time.
+#[tokio::test]
+async fn small_call_overtakes_a_transfer_through_a_slow_relay() {
+    let relay = start_relay(1).await;
+    let caller = start_symmetric_client(&relay, create_options(LONG_TIMEOUT)).await;
+    let callee = start_client(&relay).await;
+    caller.assert_echo(get_contact(&callee)).await;
+    let _transfer = caller.send_request(get_contact(&callee), create_sink_request(4_000_000));
+    let get_received_bytes =
+        || callee.get_counters().received_bytes[Foreground.get_counter_index()];
+    wait_until("the transfer is under way", || get_received_bytes() > 100_000).await;
+    let sent_bytes = caller.get_counters().sent_bytes[Foreground.get_counter_index()];
+    let backlog_bytes = sent_bytes.saturating_sub(get_received_bytes());
+    assert!(backlog_bytes < 60_000, "{backlog_bytes} bytes have left the outbox, and not arrived");
+    caller.assert_echo(get_contact(&callee)).await;
+    assert_eq!(callee.get_request_count(), 2, "the transfer has ended first");
+}
+
 #[tokio::test]
 async fn relayed_call_stays_within_the_upload_limit() {
     let [_relay, caller, callee] = start_relayed_pair().await;
