@@ -10,6 +10,7 @@ use std::{
 
 use dorado_core::Contact;
 use dorado_net::Reachability;
+use futures::future::join_all;
 use rand::seq::SliceRandom;
 
 use super::{reachability::send_probe, relay_delay::is_answer_timely};
@@ -96,8 +97,12 @@ impl FirewallCheck {
             (!self.blocked_helpers.contains(other), is_same_site(other.address.ip(), address.ip()))
         });
         let mut blocked_helpers: Vec<Contact> = Vec::new();
-        for other in others.into_iter().take(MAX_HELPER_COUNT) {
+        others.truncate(MAX_HELPER_COUNT);
+        // Each silent helper would delay the result by a silence timeout.
+        let answers = join_all(others.iter().map(|other| is_answer_timely(shared, other.id))).await;
+        for (other, is_timely) in others.into_iter().zip(answers) {
             if blocked_helpers.len() < MIN_BLOCKED_COUNT
+                && (is_timely || self.blocked_helpers.contains(&other))
                 && blocked_helpers.iter().all(|blocked| blocked.id != other.id)
                 && self.is_helper_blocked(shared, other, address).await
             {
