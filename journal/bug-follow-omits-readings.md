@@ -12,3 +12,5 @@ a twentieth of the time, and a question starts at the first new one. Digests of 
 **Cost.** About 50 bytes of memory for each row of the period, up to 2 million, and the listings.
 
 **Test.** `readings::follow_prints_each_reading_that_is_stored_after_its_first_answer`.
+
+**A tester's further form.** The first fix dropped `latest` only after a complete answer, so one station's lasting gap hid the others' readings. Both questions now run side by side.

@@ -13,3 +13,6 @@ column must differ in that way in every row, and by at most 3 amounts.
 **Cost.** A column with the end of each interval in UTC, beside its start in local time, now needs `--time-column`.
 
 **Tests.** `zones::name_of_a_zone_in_the_header_of_the_time_applies` and `column_with_the_same_time_in_utc_must_agree_with_the_zone`.
+
+**A tester's further forms.** The first fix applied summer time to `Europe/Berlin; no DST`, against a correct flag. Beside such a word the flag decides again.
+It also missed `America/New York`, a column with one `NA`, and dates such as `07/01/2026`.

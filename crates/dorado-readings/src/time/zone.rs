@@ -118,15 +118,27 @@ pub fn parse_time_zone(text: &str) -> Result<TimeZone, InvalidZone> {
 }
 
 /// Returns the zone of the time zone database that `header` names, as in `Date (Asia/Seoul)`, if there is one.
+/// A word such as that of `Europe/Berlin, no DST` may select other offsets, so the result is then `None`.
 pub fn find_named_zone(header: &str) -> Option<TimeZone> {
-    let tokens = header.split(|c: char| !c.is_ascii_alphanumeric() && !"/_+-".contains(c));
-    // `time_Europe/Berlin` and `Date/Europe/Berlin` have the name after another word.
-    let find_zone = |token: &str| {
-        let starts = token.match_indices(['/', '_', '-']).map(|(index, _)| index + 1);
-        let names = [0].into_iter().chain(starts).map(|start| &token[start..]);
-        names.filter(|name| name.contains('/')).find_map(|name| parse_time_zone(name).ok())
+    const MAX_NAME_BYTES: usize = 40;
+    let qualifiers =
+        [STANDARD_TIME_WORDS, LOCAL_TIME_WORDS, NEGATION_WORDS, RELATION_WORDS].concat();
+    let is_qualifier = |word: String| word != "LOCAL" && qualifiers.contains(&word.as_str());
+    if list_words(header).any(|(word, _)| is_qualifier(word.to_ascii_uppercase())) {
+        return None;
+    }
+    // `time_Europe/Berlin` has the name after another word, and `America/New York` has a space in it.
+    let find_zone = |phrase: &str| {
+        let starts = phrase.match_indices(['/', '_', '-', ' ']).map(|(index, _)| index + 1);
+        [0].into_iter().chain(starts).find_map(|start| {
+            let rest = &phrase[start..phrase.len().min(start + MAX_NAME_BYTES)];
+            let ends = [rest.len()].into_iter().chain(rest.rmatch_indices(' ').map(|(end, _)| end));
+            let mut names = ends.map(|end| &rest[..end]).filter(|name| name.contains('/'));
+            names.find_map(|name| parse_time_zone(&name.replace(' ', "_")).ok())
+        })
     };
-    let mut zones = tokens.filter_map(find_zone);
+    let phrases = header.split(|c: char| !c.is_ascii_alphanumeric() && !"/_+- ".contains(c));
+    let mut zones = phrases.filter_map(find_zone);
     let first = zones.next()?;
     zones.all(|other| other == first).then_some(first)
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use dorado_readings::time::{HeaderZone, TimeOptions};
 use jiff::Timestamp;
 
-use super::{layout::FieldColumn, source::Cell};
+use super::{layout::FieldColumn, profile::DATE_ORDERS, source::Cell};
 
 /// Every offset is a multiple of this.
 const OFFSET_STEP_S: i64 = 15 * 60;
@@ -18,19 +18,38 @@ const TOLERANCE_S: i64 = 59;
 /// Two zones change their offsets on different days.
 const MAX_DIFFERENCE_COUNT: usize = 3;
 
-/// By the index of a column, its differences from the rows' times in seconds. It has `None` once a row has
-/// shown that the column does not repeat the time.
-#[derive(Default)]
-pub struct AbsoluteTimes(BTreeMap<usize, Option<BTreeSet<i64>>>);
+/// The cells without a time, such as `NA`, after which a column that has had no time counts as another field.
+const MAX_LEADING_TEXT_COUNT: usize = 100;
 
-/// Returns by how much `text` is after `time`, if both can be one local time in two zones.
+#[derive(Default)]
+struct Column {
+    /// From the rows' times, in seconds.
+    differences: BTreeSet<i64>,
+    text_count: usize,
+    /// True once the rows have shown that the column does not repeat their times.
+    is_unrelated: bool,
+}
+
+/// The columns by their indices.
+#[derive(Default)]
+pub struct AbsoluteTimes(BTreeMap<usize, Column>);
+
+/// Returns the least number of seconds by which `text` is after or before `time`, in any date order.
 fn find_difference_s(text: &str, header: &str, time: Timestamp) -> Option<i64> {
     let time_zone = match HeaderZone::from_header(header) {
         Some(HeaderZone::Offset(offset)) => Some(offset.to_time_zone()),
         _ => None,
     };
-    let other = TimeOptions { time_zone, ..TimeOptions::default() }.parse_time(text).ok()?;
-    let difference_s = other.as_second() - time.as_second();
+    let mut parser = TimeOptions { time_zone, ..TimeOptions::default() };
+    let times = DATE_ORDERS.into_iter().filter_map(|order| {
+        parser.date_order = Some(order);
+        parser.parse_time(text).ok()
+    });
+    times.map(|other| other.as_second() - time.as_second()).min_by_key(|seconds| seconds.abs())
+}
+
+/// Returns the difference of two offsets that `difference_s` can be.
+fn round_to_offset_s(difference_s: i64) -> Option<i64> {
     let rounded_s = (difference_s + TOLERANCE_S).div_euclid(OFFSET_STEP_S) * OFFSET_STEP_S;
     ((difference_s - rounded_s).abs() <= TOLERANCE_S && rounded_s.abs() <= MAX_DIFFERENCE_S)
         .then_some(rounded_s)
@@ -46,19 +65,23 @@ impl AbsoluteTimes {
         uses_zone: impl Fn() -> bool,
     ) {
         for field in fields {
-            let state = self.0.entry(field.index).or_insert_with(|| Some(BTreeSet::new()));
-            let Some(differences) = state else { continue };
-            let text = cells[field.index].get_digits();
-            if text.is_empty() {
+            let column = self.0.entry(field.index).or_default();
+            if column.is_unrelated || cells[field.index].get_text().is_empty() {
                 continue;
             }
-            match find_difference_s(&text, &field.header, time) {
-                Some(difference_s) if difference_s == 0 || uses_zone() => {
-                    differences.insert(difference_s);
-                    state.take_if(|differences| differences.len() > MAX_DIFFERENCE_COUNT);
-                }
-                _ => *state = None,
-            }
+            let text = cells[field.index].get_digits();
+            column.is_unrelated =
+                match find_difference_s(&text, &field.header, time).map(round_to_offset_s) {
+                    None => {
+                        column.text_count += 1;
+                        column.differences.is_empty() && column.text_count > MAX_LEADING_TEXT_COUNT
+                    }
+                    Some(Some(difference_s)) if difference_s == 0 || uses_zone() => {
+                        column.differences.insert(difference_s);
+                        column.differences.len() > MAX_DIFFERENCE_COUNT
+                    }
+                    Some(_) => true,
+                };
         }
     }
 
@@ -68,8 +91,8 @@ impl AbsoluteTimes {
         fields: &'a [FieldColumn],
     ) -> Option<(&'a FieldColumn, i64)> {
         fields.iter().find_map(|field| {
-            let differences = self.0.get(&field.index)?.as_ref()?;
-            Some((field, *differences.iter().find(|difference_s| **difference_s != 0)?))
+            let column = self.0.get(&field.index).filter(|column| !column.is_unrelated)?;
+            Some((field, *column.differences.iter().find(|difference_s| **difference_s != 0)?))
         })
     }
 }

@@ -90,6 +90,8 @@ fn name_of_a_zone_in_the_header_of_the_time_applies() {
         ("time [America/Argentina/Buenos_Aires];temp", "15:00"),
         ("Date/Time, US/Pacific;temp", "19:00"),
         ("time;temp\nAsia/Seoul;degC", "03:00"),
+        ("Time (America/New York);temp", "16:00"),
+        ("Time (Europe/Berlin without daylight saving);temp", "12:00"),
         ("Date/Time;temp", "12:00"),
     ] {
         let time = import_time(format!("{header}\n2026-05-19 12:00:00;21.5\n"), "UTC");
@@ -103,6 +105,7 @@ fn column_with_the_same_time_in_utc_must_agree_with_the_zone() {
         ("observed", ["2026-07-14T11:00:00Z", "2026-07-14T12:00:20Z"]),
         ("observed_utc", ["2026-07-14 11:00", "2026-07-14 12:00"]),
         ("ts", ["1784026800", "1784030400"]),
+        ("observed_utc", ["NA", "14/07/2026 12:00"]),
     ] {
         let [first, second] = cells;
         let contents = format!(

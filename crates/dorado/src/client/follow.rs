@@ -144,15 +144,23 @@ impl Follower {
     }
 
     async fn follow_period(&mut self, first_query: ReadingsQuery) -> Result<(), Interruption> {
+        let mut earlier_rows = BTreeSet::new();
+        let mut latest_query = Some(first_query).filter(|query| query.latest);
+        if latest_query.is_some() {
+            // The rows in a gap of this listing are printed later, as if they were new.
+            check_answer(self.list_new_rows(None, &mut earlier_rows).await)?;
+        }
         // The rows that have to count as known once the next question has been answered.
         let mut listed_rows = BTreeSet::new();
-        while first_query.latest && !check_answer(self.list_new_rows(None, &mut listed_rows).await)?
-        {
-            tokio::time::sleep(MIN_PAUSE).await;
-        }
-        let (mut query, mut next_listing_time) = (first_query, Instant::now());
+        let (mut query, mut next_listing_time) = (self.query.clone(), Instant::now());
         loop {
             let (start_time, recent_start) = (Instant::now(), Timestamp::now() - RECENT_DURATION);
+            if let Some(query) = &latest_query
+                && check_answer(self.print_new_rows(query).await)?
+            {
+                latest_query = None;
+            }
+            self.known_rows.append(&mut earlier_rows);
             let is_complete = check_answer(self.print_new_rows(&query).await)?;
             // A question keeps its start until it has been answered completely.
             if is_complete {
@@ -163,7 +171,7 @@ impl Follower {
             }
             tokio::time::sleep(start_time.elapsed().max(MIN_PAUSE)).await;
             let start_time = Instant::now();
-            if start_time >= next_listing_time && !query.latest && self.query.since < query.since {
+            if start_time >= next_listing_time && self.query.since < query.since {
                 check_answer(self.list_new_rows(query.since, &mut listed_rows).await)?;
                 query.since = listed_rows.first().map(|(time, _)| *time).or(query.since);
                 let pause = MIN_LISTING_PAUSE.max(LISTING_PAUSE_FACTOR * start_time.elapsed());
@@ -181,7 +189,8 @@ fn check_answer(result: Result<(), Interruption>) -> Result<bool, Interruption> 
     }
 }
 
-/// Prints JSON lines until the output is closed. `latest` applies only to the first answer.
+/// Prints JSON lines until the output is closed. `latest` applies only until it has a complete answer, beside
+/// which every new reading is printed.
 pub async fn follow_readings(target: &Target, query: ReadingsQuery) -> anyhow::Result<ExitCode> {
     // A reading that was old at the start is not the latest of a station that uploads.
     let since = query.since.max(query.latest.then(|| Timestamp::now() - RECENT_DURATION));
