@@ -28,6 +28,7 @@ use crate::{
     preconditions::parse_condition_fields,
     request::{ApiRequest, ApiResult},
     request_memory::create_overload_error,
+    routes::registry::write_indexed_batch,
 };
 
 pub(super) const BATCH_LIMIT: BodyLimit =
@@ -109,7 +110,7 @@ pub async fn handle_batch(node: Node, mut request: ApiRequest) -> ApiResult {
     let charge = charge_keys(&request, writes.iter().map(|request| &request.write.key))?;
     let keys: Vec<_> =
         writes.iter().map(|request| (request.write.key.to_string(), request.condition)).collect();
-    let outcomes = node.write_batch(writes, request.timeout).await;
+    let outcomes = write_indexed_batch(&node, writes, request.timeout).await;
     if let Some(Err(error @ RequestError::Overloaded(_))) = outcomes.first() {
         return Err(error.clone().into());
     }

@@ -1,6 +1,6 @@
 //! The station registry, and the selection of stations by region.
 
-use dorado_client::{Client, RegionQuery, StationDetails, StationPage};
+use dorado_client::{BatchWrite, Client, RegionQuery, StationDetails, StationPage};
 use dorado_core::{registry_key::format_registry_key, station_limits::WriteRate};
 use dorado_net::{CredentialLimits, Scope};
 use futures::{StreamExt, future::join_all, stream};
@@ -132,6 +132,30 @@ async fn station_is_found_only_where_its_last_update_has_put_it() {
     client.put(index_key, "").await.unwrap();
     let region = RegionQuery { bbox: Some("-1,19,1,21".into()), ..Default::default() };
     assert_eq!(client.list_stations_in(&region, "").await.unwrap().stations, []);
+}
+
+/// A search reads the cells one after another, and may pass the new one before the move.
+#[tokio::test]
+async fn move_keeps_the_index_key_of_the_old_cell() {
+    let cluster = Cluster::start().await;
+    let client = &cluster.get_client(0);
+    for latitude in [20.0, 30.0] {
+        client.update_station("a", &create_details(latitude, 0.0)).await.unwrap();
+    }
+    assert!(client.get("/.registry/11018000/a/").await.unwrap().is_some());
+    assert!(list_names(client, "near=20,0&radius=1km").await.is_empty());
+}
+
+#[tokio::test]
+async fn entry_that_a_batch_restores_without_its_index_key_is_in_its_region() {
+    let cluster = Cluster::start().await;
+    let client = &cluster.get_client(0);
+    let value = Some(r#"{"version":1,"latitude":20.0,"longitude":0.0}"#.into());
+    let writes = ["other".into(), format_registry_key("entry", "a")]
+        .map(|key| BatchWrite { key, value: value.clone() });
+    let results = client.write_batch(&writes).await.unwrap();
+    assert!(results.len() == 2 && results.iter().all(Result::is_ok), "{results:?}");
+    assert_eq!(list_names(client, "near=20,0&radius=1km").await, ["a"]);
 }
 
 #[tokio::test]

@@ -4,11 +4,11 @@ use std::{
     cell::{Cell, RefCell},
     collections::BTreeSet,
     fs,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use dorado_client::{Client, ClientError, Precondition};
-use futures::future::join_all;
+use dorado_client::{Client, ClientError, Precondition, RegionQuery, StationDetails};
+use futures::future::{join, join_all};
 use rustix::process::Signal;
 
 use crate::harness::*;
@@ -120,4 +120,31 @@ async fn unconditional_writers_of_one_key_are_never_refused() {
         }
     });
     join_all(writers).await;
+}
+
+/// The pause begins at another point of each first update, and so also between its index key and its entry.
+#[tokio::test]
+async fn station_whose_update_is_paused_across_a_removal_stays_in_its_region() {
+    const STATION_COUNT: u32 = 60;
+    let cluster = Cluster::start(14, "").await;
+    let (paused_client, client) = (cluster.create_client(0), cluster.create_client(1));
+    let details =
+        StationDetails { latitude: Some(52.5), longitude: Some(13.1), ..Default::default() };
+    for index in 0..STATION_COUNT {
+        let start_time = Instant::now();
+        paused_client.update_station(&format!("lone{index}"), &details).await.unwrap();
+        let (station, delay) =
+            (format!("paused{index}"), start_time.elapsed() * index / STATION_COUNT);
+        let set_and_remove = async {
+            tokio::time::sleep(delay).await;
+            send_signal(cluster.get_pid(0), Signal::STOP);
+            drop(client.update_station(&station, &details).await);
+            drop(client.remove_station(&station).await);
+            send_signal(cluster.get_pid(0), Signal::CONT);
+        };
+        drop(join(paused_client.update_station(&station, &details), set_and_remove).await);
+    }
+    let region = RegionQuery { bbox: Some("13,52,14,53".into()), ..Default::default() };
+    let registered = client.list_stations("").await.unwrap().stations;
+    assert_eq!(client.list_stations_in(&region, "").await.unwrap().stations, registered);
 }

@@ -3,12 +3,15 @@
 //! The entry decides where a station is. The index has an empty value in the cell of each entry, and
 //! may have others, which a search discards. An update keeps that true wherever it is interrupted:
 //!
-//! 1. It reads the entry, and the version of its index key.
+//! 1. It reads the entry or the base of its absence. A removal also reads the version of the index key.
 //! 2. It writes the new index key.
-//! 3. It replaces the entry, if that is unchanged. Otherwise it starts again.
-//! 4. It deletes the old index key, if that is unchanged. An update that has read the new entry, and
-//!    moves the station back, writes that key after step 1, so the delete fails or precedes it.
+//! 3. It replaces the entry, if that has not been written since. Otherwise it starts again.
+//! 4. A removal deletes the index key, if that is unchanged. An update that has read the absence
+//!    writes that key after step 1, so the delete fails or precedes it.
+//!
+//! A move keeps the old index key, because a search that has passed the new cell needs it.
 
+mod batch;
 mod search;
 
 use std::time::Duration;
@@ -21,7 +24,10 @@ use dorado_node::{Condition, Node, RequestError, Write, WriteRequest};
 use dorado_readings::{check_station, region::Coordinates};
 use serde::{Deserialize, Serialize};
 
-pub use self::search::{RegionParameters, parse_region, read_entries, search_region};
+pub use self::{
+    batch::write_indexed_batch,
+    search::{RegionParameters, parse_region, read_entries, search_region},
+};
 use crate::{
     error::{ApiError, ErrorCode},
     request::{ApiRequest, ApiResult},
@@ -34,7 +40,7 @@ const MEMBER_NAMES: [&str; 4] = ["latitude", "longitude", "elevation", "name"];
 const MAX_NAME_BYTES: usize = 256;
 /// Parsing a value takes up to 50 times its length. The longest name has 1,536 bytes in JSON.
 const MAX_ENTRY_BYTES: usize = 4 << 10;
-/// An attempt fails only if another update of the station has succeeded.
+/// An attempt fails only if another update of the station has succeeded, or a purge has ended its base.
 const MAX_ATTEMPT_COUNT: usize = 32;
 
 #[derive(Serialize, Deserialize)]
@@ -126,11 +132,16 @@ async fn write_entry(
     let write = |key: &Key, value, condition| {
         node.write(WriteRequest { write: Write { key: key.clone(), value }, condition }, timeout)
     };
-    let find_index_key = |position: Coordinates| {
-        Key::from(format_registry_key(&position.find_cell().to_string(), station))
-    };
+    let find_index_key = |position| format_index_key(position, station);
     for _ in 0..MAX_ATTEMPT_COUNT {
         let stored = node.get(key.clone(), timeout).await?;
+        let condition = match &stored {
+            Some(record) => Condition::HasVersion(record.version),
+            None => match node.read_bases(std::slice::from_ref(&key), timeout).await?[0] {
+                base if base.entry.is_some_and(|entry| !entry.is_tombstone) => continue,
+                base => Condition::HasBase(base.version),
+            },
+        };
         let old =
             stored.as_ref().and_then(|record| decode_entry(&record.value)).unwrap_or_default();
         let new = change(old.clone());
@@ -139,15 +150,13 @@ async fn write_entry(
             new_position.map_err(|cause| ErrorCode::InvalidBody.with_message(cause))?;
         let new_index_key = new_position.flatten().map(find_index_key);
         let old_index = match find_position(&old).map(find_index_key) {
-            Some(key) if Some(&key) != new_index_key.as_ref() => node.get(key, timeout).await?,
+            Some(key) if new.is_none() => node.get(key, timeout).await?,
             _ => None,
         };
         if let Some(index_key) = &new_index_key {
             write(index_key, Some(Bytes::new()), Condition::Always).await?;
             *has_written_index = true;
         }
-        let condition =
-            stored.map_or(Condition::IsAbsent, |record| Condition::HasVersion(record.version));
         match write(&key, new.clone().map(encode_entry), condition).await {
             Err(RequestError::ConditionFailed { .. }) => continue,
             result => result?,
@@ -161,6 +170,10 @@ async fn write_entry(
     Err(ErrorCode::Conflict.with_message(format!(
         "the entry of station {station:?} changed during each of {MAX_ATTEMPT_COUNT} attempts"
     )))
+}
+
+fn format_index_key(position: Coordinates, station: &str) -> Key {
+    format_registry_key(&position.find_cell().to_string(), station).into()
 }
 
 /// Returns the position, if `details` has one.
