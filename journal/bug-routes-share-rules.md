@@ -13,7 +13,13 @@ The watchdog also ends at the expiry, and reads the wall clock each second.
 
 **Wrong guess.** Moving all bases to the budget of reads would have let readers block imports, so the budget follows the token.
 
+**Other forms.** That moved a reader's stalled bodies to the budget of reads, which they could fill instead, and a station could always fill that of
+writes. So unfinished bodies also count toward a share of their station, or of all readers. It ends when the body has arrived, so it does not slow an import.
+
+**What remains.** Two stations that stall bodies together can still fill the budget of writes, until one is revoked.
+
 **Cost.** A reader's surveys wait 0.4 s for memory, not 60 s.
 
-**Tests.** `stalled_bodies_of_a_reader_do_not_block_writes`, `only_an_operator_uses_the_budget_of_surveys`, `write_without_conditions_refuses_their_headers`,
+**Tests.** `stalled_bodies_of_a_reader_do_not_block_writes`, `stalled_bodies_of_one_credential_leave_room_for_others`,
+`only_an_operator_uses_the_budget_of_surveys`, `write_without_conditions_refuses_their_headers`,
 `put_refuses_a_transfer_coding_that_stays_in_its_body` and `expiry_ends_a_request_in_progress`.

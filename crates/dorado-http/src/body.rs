@@ -21,7 +21,10 @@ use dorado_node::{MemoryAccount, MemoryCharge, attach_guard};
 use http_body_util::BodyExt;
 use tokio::time::timeout;
 
-use crate::error::{ApiError, ErrorCode};
+use crate::{
+    error::{ApiError, ErrorCode},
+    request_memory::create_overload_error,
+};
 
 /// Maximum duration of discarding one body.
 pub const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
@@ -42,6 +45,8 @@ pub struct RequestBody {
     is_client_sending: bool,
     account: Arc<MemoryAccount>,
     charge: Option<MemoryCharge>,
+    /// The body also counts here until it has arrived, and does not wait for room.
+    pub share: Option<Arc<MemoryAccount>>,
     is_being_read: Arc<AtomicBool>,
 }
 
@@ -49,7 +54,7 @@ impl RequestBody {
     pub fn new(body: Body, headers: &HeaderMap, account: Arc<MemoryAccount>) -> RequestBody {
         let is_client_sending = !body.is_end_stream() && !headers.contains_key(header::EXPECT);
         let is_being_read = Arc::default();
-        RequestBody { body, is_client_sending, account, charge: None, is_being_read }
+        RequestBody { body, is_client_sending, account, charge: None, share: None, is_being_read }
     }
 
     /// Returns the account of the request.
@@ -80,6 +85,15 @@ impl RequestBody {
             let message = format!("{name} has {declared_bytes} bytes, the limit is {max_bytes}");
             return Err(error_code.with_message(message));
         }
+        let share = self.share.take();
+        let charge_share = |byte_count| match &share {
+            Some(share) => share
+                .try_charge_bytes(byte_count)
+                .map(Some)
+                .ok_or_else(|| create_overload_error(share)),
+            None => Ok(None),
+        };
+        let mut share_charge = charge_share(declared_bytes as usize)?;
         self.is_being_read.store(true, Relaxed);
         let charge = self.charge.insert(self.account.charge_bytes(declared_bytes as usize).await);
         self.is_client_sending = false;
@@ -108,6 +122,11 @@ impl RequestBody {
                 self.is_client_sending = true;
                 let message = format!("{name} has more than the limit of {max_bytes} bytes");
                 return Err(error_code.with_message(message));
+            }
+            if buffer.len() + chunk.len() > declared_bytes as usize {
+                drop(share_charge);
+                share_charge = charge_share(buffer.len() + chunk.len())
+                    .inspect_err(|_| self.is_client_sending = true)?;
             }
             charge.grow_to(buffer.len() + chunk.len()).await;
             buffer.extend_from_slice(&chunk);

@@ -236,8 +236,11 @@ impl Api {
         let roles = authorized.as_ref().map(|(_, roles)| *roles).unwrap_or_default();
         let memory = self.budgets.assign_request(rules.budget, roles);
         // Wrapped before the first error, so that a refused request's body is discarded too.
-        let body = RequestBody::new(body, &head.headers, memory.account.clone());
+        let mut body = RequestBody::new(body, &head.headers, memory.account.clone());
         let node = authorized?.0.with_memory_account(memory.account.clone());
+        if !head.method.is_safe() && !roles.is_operator {
+            body.share = self.budgets.assign_share(node.get_scope()?);
+        }
         let query_text = parameter_names.and(head.uri.query()).unwrap_or_default();
         let query = Query::parse(query_text, parameter_names.unwrap_or_default())?;
         check_write_headers(&head, rules.conditions)?;

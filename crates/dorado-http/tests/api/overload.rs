@@ -7,7 +7,7 @@ use dorado_net::Scope;
 use futures::future::join_all;
 
 use crate::{
-    cluster::{Cluster, wait_until},
+    cluster::{Cluster, LONG_TIMEOUT, wait_until},
     raw_http::{Connection, send_request, send_request_with_headers},
 };
 
@@ -201,5 +201,29 @@ async fn only_an_operator_uses_the_budget_of_surveys() {
             connection.send_head_with_token(&request_line, &token, &[]).await;
             assert_eq!(connection.read_status().await, expected_status, "{route}");
         }
+    }
+}
+
+#[tokio::test]
+async fn stalled_bodies_of_one_credential_leave_room_for_others() {
+    let cluster = Cluster::start().await;
+    let limits =
+        ServerLimits { max_buffered_bytes: 1 << 20, max_read_bytes: 1 << 20, ..Default::default() };
+    let other = cluster.root_key.issue_credential(Scope::Station("b".into())).to_token();
+    for (scope, route) in [(Scope::Station("a".into()), "batch"), (Scope::Reader, "bases")] {
+        let address = cluster.peers[0].serve_with_limits(limits).await.get_address();
+        let client = Client::new(address, other.clone()).with_timeout(LONG_TIMEOUT);
+        let token = cluster.root_key.issue_credential(scope).to_token();
+        let (request_line, mut connections) =
+            (format!("POST /v1/{route}?timeout_ms=3600000"), Vec::new());
+        for _ in 0..16 {
+            let mut connection = Connection::open(&client).await;
+            let headers = ["Content-Length: 65536", "Expect: 100-continue"];
+            connection.send_head_with_token(&request_line, &token, &headers).await;
+            connection.read_status().await;
+            connections.push(connection);
+        }
+        client.put("b/key", "value").await.unwrap();
+        assert_eq!(client.get("b/key").await.unwrap().unwrap().value, "value");
     }
 }
