@@ -20,3 +20,13 @@ their lengths. The fuzz target `api_parameters` takes every route's parameters f
 **Cost.** Digits with spaces between them, which humantime joined, are an error.
 
 **Tests.** `duration::tests`, `readings::invalid_question_names_its_parameter` and `every_parameter_takes_every_word_of_the_dictionary`.
+
+**Fuzzing.** Each target ran for 10 minutes under libFuzzer, with overflow checks, and found nothing.
+
+| Target | Inputs | CPU time of the slowest |
+| --- | --- | --- |
+| `api_parameters` | 166,593 | 66 ms |
+| `upload_request` | 352,385 | 5 ms |
+| `stored_readings` | 9,043 | 789 ms, for about 12 requests and all 14 instrumented peers on one thread |
+
+libFuzzer lengthens its inputs slowly, and those of `upload_request` stayed under 400 bytes.

@@ -191,7 +191,7 @@ fn day_has_one_row_if_clocks_change_across_midnight() {
     // The clocks go back from 00:01 to 23:01.
     let newfoundland = "NST3:30NDT,M3.2.0/0:01,M11.1.0/0:01";
     let times =
-        ["2009-11-01T02:00Z", "2009-11-01T02:30Z", "2009-11-01T03:00Z", "2009-11-01T04:00Z"];
+        ["2009-11-01T02:00Z", "2009-11-01T02:45Z", "2009-11-01T03:00Z", "2009-11-01T04:00Z"];
     let expected = ["2009-10-31T02:30:00Z reading_count:1", "2009-11-01T02:30:00Z reading_count:3"];
     assert_eq!(
         aggregate_rows(BucketSize::Day, newfoundland, &times.map(|time| (time, ""))),

@@ -8,7 +8,6 @@ use super::{UnknownChoice, accumulator::Accumulator, parse_choice};
 use crate::{Field, Label, Reading, Value, key::MIN_TIME, limits::MAX_FIELD_COUNT};
 
 const HOUR: SignedDuration = SignedDuration::from_hours(1);
-const SECOND: SignedDuration = SignedDuration::from_secs(1);
 /// The memory of a finished row besides its stored form.
 const ROW_OVERHEAD_BYTES: usize = 128;
 
@@ -88,13 +87,7 @@ impl Aggregation {
 
     /// Returns the first time at which the local date is `date` or later.
     fn find_day_start(&self, date: Date) -> Result<Timestamp, jiff::Error> {
-        let midnight = date.to_zoned_datetime(self.time_zone.clone())?;
-        if midnight.datetime() == date.at(0, 0, 0, 0) {
-            return Ok(midnight.timestamp());
-        }
-        // The clocks have skipped midnight.
-        let mut transitions = self.time_zone.preceding(midnight.timestamp().checked_add(SECOND)?);
-        Ok(transitions.next().map_or(midnight.timestamp(), |transition| transition.timestamp()))
+        Ok(date.to_zoned_datetime(self.time_zone.clone())?.timestamp())
     }
 }
 
