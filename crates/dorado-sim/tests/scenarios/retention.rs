@@ -266,3 +266,42 @@ fn acceptance_applies_a_policy_that_no_backup_has() {
         wait_until_expired(cluster).await;
     });
 }
+
+/// Leaves a rise of the cutoff accepted by `acceptor_count` holders, lengthens the period, and puts an old
+/// reading. That must be refused, or else outlast the decision.
+fn check_put_during_undecided_rise(acceptor_count: usize) {
+    run_on_range(14, async move |cluster, holders, _| {
+        put_readings(cluster).await;
+        cluster.sleep(100 * FAILURE_TIMEOUT).await;
+        let is_accept = |request: &RangeRequest| matches!(request, RangeRequest::Accept(_));
+        let accepts = record_requests(cluster, move |_, request| {
+            matches!(request, Request::Range(_, request) if is_accept(&request)).then_some(())
+        });
+        let blocked_peers = holders[acceptor_count..].to_vec();
+        let block = block_requests(cluster, move |message, request| {
+            is_accept(request) && blocked_peers.contains(&message.target)
+        });
+        cluster.install_policy(0, create_policy(1, Some(30 * DAY_S))).await.unwrap();
+        wait_until(cluster, "the rise is proposed", || !accepts.lock().is_empty()).await;
+        cluster.install_policy(0, create_policy(2, None)).await.unwrap();
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+
+        let key = "a/2026-02-01T00:00:00.000Z";
+        let is_acknowledged = cluster.write(0, build_put(cluster, key)).await.is_ok();
+        cluster.get_network().remove_fault(block);
+        cluster.sleep(100 * FAILURE_TIMEOUT).await;
+        let is_stored = cluster.get(0, key.into()).await.unwrap().is_some();
+        assert!(is_stored || !is_acknowledged, "an acknowledged reading expired under `forever`");
+    });
+}
+
+#[test]
+fn undecided_rise_deletes_no_reading_that_is_acknowledged_later() {
+    check_put_during_undecided_rise(8);
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged reading expired under `forever`")]
+fn rise_that_only_two_holders_have_accepted_deletes_no_later_reading() {
+    check_put_during_undecided_rise(2);
+}

@@ -17,8 +17,8 @@ use crate::rpc::messages::{RangeRequest, Refusal};
 const MAX_BATCH_SEEK_COUNT: usize = 64;
 
 impl RegionStore {
-    /// Fails if `request` is a writer's, and has a key that has expired in `range`. A transaction would
-    /// discard its row, so no answer may count towards an acknowledgement.
+    /// Fails if `request` is a writer's, and has a key that has expired in `range` or in its accepted
+    /// successor. Its row would be discarded, so no answer may count towards an acknowledgement.
     pub fn refuse_expired_writes(
         &self,
         range: &RangeId,
@@ -35,7 +35,15 @@ impl RegionStore {
         let state = self.state.read();
         // The request's handler answers for any other epoch.
         let Ok(held) = state.check_range(range, Role::Unsynced) else { return Ok(()) };
-        match rows.iter().find(|(key, _)| held.region.descriptor.cutoffs.is_expired(key)) {
+        // An accepted decree may be decided at any later time, whatever the policy is by then.
+        let accepted = held.region.acceptor.get_accepted();
+        let successors = accepted.iter().flat_map(|proposal| &proposal.decree.successors);
+        let is_expiring = |key: &Key| {
+            held.region.descriptor.cutoffs.is_expired(key)
+                || (successors.clone())
+                    .any(|next| next.contains_key(key) && next.cutoffs.is_expired(key))
+        };
+        match rows.iter().find(|(key, _)| is_expiring(key)) {
             Some((key, _)) => Err(Refusal::Malformed(format!("key {key:?} has expired"))),
             None => Ok(()),
         }
