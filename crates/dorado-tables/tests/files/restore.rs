@@ -71,11 +71,13 @@ proptest! {
 
 #[test]
 fn numbers_that_no_float_has_keep_their_digits() {
-    let records =
-        [r#"a/2027-01-07T15:00:00.000Z {"$v":1,"a":12345678901234567891,"b":1e999,"c":12E3}"#];
+    let records = [
+        r#"a/2027-01-07T15:00:00.000Z {"$v":1,"a":12345678901234567891,"b":1e999,"c":12E3}"#,
+        r#"b/2027-01-07T15:00:00.000Z {"$v":1,"a":-9223372036854775808,"b":-1e999,"c":-12E3}"#,
+    ];
     for format in FORMATS {
         let lines = import_bytes(export_records(format, &records).0, &Default::default()).unwrap();
-        assert_eq!(lines[0], records[0], "{format:?}");
+        assert_eq!(lines[..2], records, "{format:?}");
     }
 }
 

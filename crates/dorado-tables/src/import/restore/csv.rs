@@ -4,6 +4,7 @@
 use std::{borrow::Cow, collections::HashSet, io::BufRead};
 
 use dorado_readings::Value;
+use serde::de::IgnoredAny;
 
 use super::{AbsentMarks, Mismatch, Record, RowVisitor, append_line, create_record};
 use crate::{
@@ -209,6 +210,12 @@ fn parse_row(row: &[u8], labels: &[String], is_literal: &[bool]) -> Result<Recor
         let value = match parse_unquoted_cell(cell) {
             None => continue,
             Some(value @ (Value::Number(_) | Value::Boolean(_))) if !label.starts_with('$') => {
+                value
+            }
+            // A number that no float has gets no apostrophe. Its row has the exact value in `$text`.
+            Some(value)
+                if cell.starts_with('-') && serde_json::from_str::<IgnoredAny>(cell).is_ok() =>
+            {
                 value
             }
             Some(_) if is_foreign_spelling(cell) && !label.starts_with('$') => {
