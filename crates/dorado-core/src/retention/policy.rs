@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Cutoffs;
 use crate::{
-    KeyInterval,
+    KeyInterval, packing,
     reading_key::split_station,
     station_limits::{MAX_SUSPENDED_STATION_COUNT, StationLimits},
 };
@@ -15,6 +15,8 @@ use crate::{
 pub(super) const MAX_STATION_PERIOD_COUNT: usize = 64;
 /// The length of such a station. It occurs twice in the descriptor of a range that contains it.
 const MAX_STATION_BYTES: usize = 128;
+/// The encoded length of a policy. With its signature and in base64, it fits an admin request of 64 KiB.
+const MAX_POLICY_BYTES: usize = 49_000;
 /// The shortest period, in seconds.
 const MIN_PERIOD_S: u64 = 60;
 /// The holders of a range whose clocks must have passed a cutoff's period.
@@ -40,6 +42,11 @@ pub enum PolicyError {
         "{0} stations are suspended, the limit is {MAX_SUSPENDED_STATION_COUNT}: revoke some instead"
     )]
     TooManySuspensions(usize),
+    /// The encoded policy has this many bytes.
+    #[error(
+        "the policy has {0} bytes, the limit is {MAX_POLICY_BYTES}: revoke suspended stations with long names, and resume them"
+    )]
+    TooLarge(usize),
 }
 
 /// How long readings are kept, whether they have spares, and what stations may write.
@@ -66,11 +73,15 @@ fn get_rise_s(period_s: u64) -> u64 {
 }
 
 impl RetentionPolicy {
-    /// Fails if a period, a station's name or the number of stations is out of bounds.
+    /// Fails if a period, a station's name, the number of stations or the size is out of bounds.
     pub fn validate(&self) -> Result<(), PolicyError> {
         let suspended_count = self.station_limits.suspended_stations.len();
         if suspended_count > MAX_SUSPENDED_STATION_COUNT {
             return Err(PolicyError::TooManySuspensions(suspended_count));
+        }
+        let encoded_bytes = packing::encode(self).len();
+        if encoded_bytes > MAX_POLICY_BYTES {
+            return Err(PolicyError::TooLarge(encoded_bytes));
         }
         let mut stations = self.station_periods_s.keys();
         if stations.len() > MAX_STATION_PERIOD_COUNT {

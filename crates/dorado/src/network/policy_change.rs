@@ -87,6 +87,7 @@ impl<'a> PolicyChange<'a> {
     }
 
     async fn publish_policy(&mut self, serial: u64) -> anyhow::Result<()> {
+        self.policy.serial = serial;
         self.policy.validate()?;
         // A peer refuses the predecessor if it, or one of the peers that it asks, has a newer policy.
         let peer_count = self.send_policy(&self.fetched).await.context("nothing was changed")?;
@@ -96,7 +97,6 @@ impl<'a> PolicyChange<'a> {
              until it has joined the network, or use another peer",
             self.client.get_address()
         );
-        self.policy.serial = serial;
         self.directory.write_policy_record(&self.policy)?;
         let advice = "the policy is signed, and may take effect; repeat the command to be certain";
         let peer_count = self.send_policy(&self.policy).await.context(advice)?;
