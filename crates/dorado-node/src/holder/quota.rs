@@ -46,7 +46,7 @@ impl Default for QuotaLedger {
 }
 
 impl QuotaLedger {
-    /// Sets the bytes of a reservation, unless it is settled. Returns the usage of its account.
+    /// Sets the bytes of a reservation, or only lowers them if it is settled. Returns the usage of its account.
     pub fn apply_reservation(&mut self, request: ReserveQuota, now: Instant) -> QuotaUsage {
         let ReserveQuota { account, id, byte_count, settlement } = request;
         let capacity_bytes = account.rate.byte_count.get();
@@ -54,7 +54,11 @@ impl QuotaLedger {
             self.accounts.get(&account).copied().unwrap_or_default();
         let earned_bytes = account.rate.compute_earned_bytes(now.saturating_sub(update_time));
         let mut used_bytes = (used_bytes - earned_bytes).max(0.0);
-        if let (charged_bytes, false) = self.reservations.get(&id).copied().unwrap_or_default() {
+        let (charged_bytes, is_settled) = self.reservations.get(&id).copied().unwrap_or_default();
+        if is_settled && settlement.is_some() && byte_count < charged_bytes {
+            self.reservations.insert(id, (byte_count, true));
+            used_bytes = (used_bytes - (charged_bytes - byte_count) as f64).max(0.0);
+        } else if !is_settled {
             let byte_count = byte_count.min(capacity_bytes);
             self.reservations.insert(id, (byte_count, settlement.is_some()));
             used_bytes -= charged_bytes as f64;
@@ -130,6 +134,16 @@ mod tests {
         // A report that is only a little older than the holder's own usage changes nothing.
         reserve_bytes(ledger, (2, 0, Some(950)), 0);
         assert_eq!(reserve_bytes(ledger, (3, 300, None), 0), 200);
+    }
+
+    #[test]
+    fn refund_applies_once_in_any_order() {
+        let (settlement, refund) = ((1, 900, Some(0)), (1, 300, Some(0)));
+        for messages in [[settlement, refund, refund], [refund, settlement, (1, 900, None)]] {
+            let ledger = &mut QuotaLedger::default();
+            messages.into_iter().for_each(|message| _ = reserve_bytes(ledger, message, 0));
+            assert_eq!(reserve_bytes(ledger, (2, 1000, None), 0), 300);
+        }
     }
 
     #[test]

@@ -154,7 +154,7 @@ impl Coordinator {
         authority: &Authority,
         operation: Operation,
     ) -> Vec<WriteResult> {
-        self.charge_writes(&mut writes, &mut results, authority).await;
+        let _refund = self.charge_writes(&mut writes, &mut results, authority).await;
         let operation = Arc::new(operation);
         let mut batch = Batch {
             operation: operation.clone(),

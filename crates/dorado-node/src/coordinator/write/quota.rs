@@ -52,16 +52,15 @@ struct Lease {
 }
 
 impl Lease {
-    fn take_charge(self: &Arc<Self>, byte_count: u64) -> Option<QuotaCharge> {
+    fn take_bytes(&self, byte_count: u64) -> bool {
         let subtract_bytes = |balance: u64| balance.checked_sub(byte_count);
-        self.balance_bytes.fetch_update(Relaxed, Relaxed, subtract_bytes).ok()?;
-        Some(QuotaCharge { lease: self.clone(), byte_count })
+        self.balance_bytes.fetch_update(Relaxed, Relaxed, subtract_bytes).is_ok()
     }
 }
 
-/// The payment for one write. Dropping it returns the bytes, so that an outage uses no quota.
+/// The payment for one write. Dropping it refunds the bytes, so that an outage uses no quota.
 pub(super) struct QuotaCharge {
-    lease: Arc<Lease>,
+    refunded_bytes: Arc<AtomicU64>,
     byte_count: u64,
 }
 
@@ -74,7 +73,32 @@ impl QuotaCharge {
 
 impl Drop for QuotaCharge {
     fn drop(&mut self) {
-        self.lease.balance_bytes.fetch_add(self.byte_count, Relaxed);
+        self.refunded_bytes.fetch_add(self.byte_count, Relaxed);
+    }
+}
+
+/// The refunds of a batch. Drop it after the batch's writes: the lease then gets what it has room for, and
+/// the account the rest. A lease without a limit would save the bytes of many periods.
+pub(super) struct QuotaRefund<'a> {
+    lease: Arc<Lease>,
+    max_lease_bytes: u64,
+    refunded_bytes: Arc<AtomicU64>,
+    reservation: Option<Reservation<'a>>,
+}
+
+impl Drop for QuotaRefund<'_> {
+    fn drop(&mut self) {
+        let refunded_bytes = self.refunded_bytes.load(Relaxed);
+        let mut excess_bytes = 0;
+        _ = self.lease.balance_bytes.fetch_update(Relaxed, Relaxed, |balance| {
+            excess_bytes =
+                refunded_bytes.saturating_sub(self.max_lease_bytes.saturating_sub(balance));
+            Some(balance + refunded_bytes - excess_bytes)
+        });
+        if let Some(reservation) = self.reservation.as_mut().filter(|_| excess_bytes > 0) {
+            reservation.granted_bytes = reservation.granted_bytes.saturating_sub(excess_bytes);
+            reservation.send_settlement();
+        }
     }
 }
 
@@ -107,16 +131,26 @@ struct Reservation<'a> {
     /// The usage of the account before this reservation.
     settled_bytes: u64,
     route: Option<Route>,
+    is_settled: bool,
 }
 
 impl Drop for Reservation<'_> {
     fn drop(&mut self) {
+        if !self.is_settled {
+            self.send_settlement();
+        }
+    }
+}
+
+impl Reservation<'_> {
+    fn send_settlement(&mut self) {
+        self.is_settled = true;
         let Coordinator { ring, runtime, quota_leases, .. } = self.coordinator;
         let settlement = Some(self.settled_bytes);
         let settlement =
             ReserveQuota { byte_count: self.granted_bytes, settlement, ..self.request };
         quota_leases.own_ledger.lock().apply_reservation(settlement, runtime.now());
-        let Some(Route { descriptor, .. }) = self.route.take() else { return };
+        let Some(Route { descriptor, .. }) = self.route.clone() else { return };
         let (ring, request) = (ring.clone(), Encoded::for_range(&descriptor, settlement));
         // A task, so that a reservation that is dropped with its process sends nothing.
         runtime.spawn(async move {
@@ -126,9 +160,7 @@ impl Drop for Reservation<'_> {
             }
         });
     }
-}
 
-impl Reservation<'_> {
     /// Returns the usage that the holders of `home_key` report.
     async fn request_usage(&mut self, home_key: &Key, operation: &Operation) -> QuotaUsage {
         let (ring, keys) = (&self.coordinator.ring, Rectangle::from_key(home_key));
@@ -208,8 +240,8 @@ impl Coordinator {
         writes: &mut Vec<PendingWrite>,
         results: &mut [Option<WriteResult>],
         authority: &Authority,
-    ) {
-        let Some((station, rate)) = self.find_station_rate(authority) else { return };
+    ) -> Option<QuotaRefund<'_>> {
+        let (station, rate) = self.find_station_rate(authority)?;
         for write in writes.extract_if(.., |write| measure_cost(write) > rate.byte_count.get()) {
             results[write.index] = Some(Err(RequestError::Forbidden(format!(
                 "key and value have {} bytes, and station {station:?} may write {rate}",
@@ -218,19 +250,26 @@ impl Coordinator {
         }
         let account = create_account(station, rate);
         let lease = self.quota_leases.get_lease(account);
+        let max_lease_bytes = rate.byte_count.get() / LEASE_RATE_DIVISOR;
+        let mut refund = QuotaRefund {
+            lease: lease.clone(),
+            max_lease_bytes,
+            refunded_bytes: Arc::default(),
+            reservation: None,
+        };
         let mut total_granted_bytes = lease.granted_bytes.lock().await;
         let cost_bytes: u64 = writes.iter().map(measure_cost).sum();
         let missing_bytes = cost_bytes.saturating_sub(lease.balance_bytes.load(Relaxed));
         if missing_bytes > 0 && self.runtime.now() >= *lease.next_request_time.lock() {
-            let extra_bytes = (*total_granted_bytes / LEASE_USAGE_DIVISOR)
-                .min(rate.byte_count.get() / LEASE_RATE_DIVISOR);
+            let extra_bytes = (*total_granted_bytes / LEASE_USAGE_DIVISOR).min(max_lease_bytes);
             let byte_count = (missing_bytes + extra_bytes).min(rate.byte_count.get());
             let id = self.runtime.generate_u64();
             let request = ReserveQuota { account, id, byte_count, settlement: None };
             // A grant that pays for no write would only be withheld from other coordinators.
             let min_bytes =
                 measure_cost(&writes[0]).saturating_sub(lease.balance_bytes.load(Relaxed));
-            let granted_bytes = Box::pin(self.reserve_quota(station, request, min_bytes)).await;
+            let reservation = Box::pin(self.reserve_quota(station, request, min_bytes)).await;
+            let granted_bytes = refund.reservation.insert(reservation).granted_bytes;
             lease.balance_bytes.fetch_add(granted_bytes, Relaxed);
             *total_granted_bytes = total_granted_bytes.saturating_add(granted_bytes);
             if granted_bytes < missing_bytes {
@@ -238,7 +277,9 @@ impl Coordinator {
             }
         }
         let charge_write = |write: &mut PendingWrite| {
-            write.quota_charge = Some(lease.take_charge(measure_cost(write))?);
+            let (byte_count, refunded_bytes) = (measure_cost(write), refund.refunded_bytes.clone());
+            lease.take_bytes(byte_count).then_some(())?;
+            write.quota_charge = Some(QuotaCharge { refunded_bytes, byte_count });
             Some(())
         };
         let paid_count = writes.iter_mut().map_while(charge_write).count();
@@ -248,16 +289,23 @@ impl Coordinator {
             results[write.index] =
                 Some(Err(RequestError::RateLimited { station, rate, retry_after_s }));
         }
+        Some(refund)
     }
 
-    /// Returns the bytes of `request` that the account has, or 0 if those are fewer than `min_bytes`.
-    async fn reserve_quota(&self, station: &str, request: ReserveQuota, min_bytes: u64) -> u64 {
+    /// Reserves the bytes of `request` that the account has, or none if those are fewer than `min_bytes`.
+    async fn reserve_quota(
+        &self,
+        station: &str,
+        request: ReserveQuota,
+        min_bytes: u64,
+    ) -> Reservation<'_> {
         let mut reservation = Reservation {
             coordinator: self,
             request,
             granted_bytes: 0,
             settled_bytes: 0,
             route: None,
+            is_settled: false,
         };
         // It is not the client's timeout, because a short one would skip the holders.
         let timeout = self.timing.failure_timeout;
@@ -272,6 +320,7 @@ impl Coordinator {
         reservation.settled_bytes = own.settled_bytes.max(reported.settled_bytes);
         let available_bytes = request.byte_count.saturating_sub(overdraft_bytes);
         reservation.granted_bytes = if available_bytes < min_bytes { 0 } else { available_bytes };
-        reservation.granted_bytes
+        reservation.send_settlement();
+        reservation
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use dorado_client::{BatchWrite, PeerFile};
+use dorado_client::{BatchCondition, BatchWrite, ConditionalWrite, PeerFile, Precondition};
 use dorado_http::count_spooled_uploads;
 use dorado_net::AccessCredential;
 use dorado_node::messages::AuthorityClaim;
@@ -187,4 +187,39 @@ async fn import_that_the_rate_stops_counts_each_stored_row() {
     let counts: serde_json::Value = serde_json::from_str(&output).unwrap();
     let records = scan_completely(&cluster.create_client(0), &Default::default()).await;
     assert_eq!(counts["written_count"], records.len());
+}
+
+#[tokio::test]
+async fn suspension_beyond_the_size_of_a_policy_blocks_no_later_change() {
+    let cluster = Cluster::start(14, "").await;
+    let format_station = |index: usize| format!("{index:0>900}");
+    for index in 0..54 {
+        cluster.run_dorado(&format!("suspend {}", format_station(index))).await.assert_success();
+    }
+    for index in 54..57 {
+        let output = cluster.run_dorado(&format!("suspend {}", format_station(index))).await;
+        output.assert_exit(1, "the limit is 49000");
+    }
+    cluster.run_dorado(&format!("resume {}", format_station(0))).await.assert_success();
+}
+
+#[tokio::test]
+async fn refused_write_returns_its_bytes_to_the_account() {
+    let cluster = Cluster::start(14, "").await;
+    let token = create_secret(&cluster, "credential --station 8812 --rate 1MB/day").await;
+    let value = generate_value(0, 600_000);
+    let write = BatchWrite { key: "8812/a".into(), value: Some(value.clone()) };
+    let condition = BatchCondition::Precondition(Precondition::IsPresent);
+    let refused = ConditionalWrite { write, condition };
+    let mut results =
+        connect_station(&cluster, 0, &token).write_conditional_batch(&[&refused]).await.unwrap();
+    assert_eq!(results.remove(0).unwrap_err().code, "precondition_failed");
+
+    let other_peer = connect_station(&cluster, 1, &token);
+    wait_until("another peer has the bytes", async || {
+        other_peer.put("8812/a", value.clone()).await
+    })
+    .await;
+    let result = connect_station(&cluster, 0, &token).put("8812/b", value).await;
+    assert_refused(result, 429, "may write 1000000 bytes");
 }
