@@ -466,17 +466,25 @@ fn registered_archive_is_awaited_while_its_peer_is_silent() {
     });
 }
 
-/// Fills `peer_count` peers until they refuse, declares every range lost, and returns the keys.
-async fn declare_full_network_lost(cluster: &Cluster, peer_count: usize, fill: Fill) -> Vec<Key> {
+/// Fills `peer_count` peers until they refuse, and returns the keys.
+async fn fill_network(cluster: &Cluster, peer_count: usize, fill: Fill) -> Vec<Key> {
     cluster.start_network(peer_count).await.unwrap();
     fill.write_until_refused(cluster).await.unwrap();
     wait_until_stable(cluster).await;
-    let keys = scan_all(cluster, 0).await;
+    scan_all(cluster, 0).await
+}
+
+async fn declare_every_range_lost(cluster: &Cluster) {
     let holders = get_descriptor(cluster).slots.map(|slot| (slot.contact, slot.incarnation));
     let declared = Descriptor::start_generation(Default::default(), 1, holders);
     let encoded = Vec::from(dorado_core::packing::encode(&declared));
     cluster.install_descriptor(0, encoded).await.unwrap();
     cluster.sleep(STEP_TIMEOUT / 2).await;
+}
+
+async fn declare_full_network_lost(cluster: &Cluster, peer_count: usize, fill: Fill) -> Vec<Key> {
+    let keys = fill_network(cluster, peer_count, fill).await;
+    declare_every_range_lost(cluster).await;
     keys
 }
 
@@ -511,29 +519,16 @@ fn full_network_merges_its_archives() {
     assert_full_network_merges(14, 200_000, SMALL_FILL);
 }
 
-/// With this seed, one peer has no space left for the records of the declaration.
-const STUCK_ADOPTION_SEED: u64 = 11;
-
 /// The 14 new holders have no space for the values of 28 peers, so slots must move during the merge.
 #[test]
 fn full_network_with_spares_merges_its_archives() {
-    // The next two tests run that seed.
-    if get_seed() != STUCK_ADOPTION_SEED {
-        assert_full_network_merges(28, 500_000, LARGE_FILL);
-    }
-}
-
-#[test]
-#[should_panic(expected = "is running): free space on full ones")]
-fn peer_without_space_for_a_declaration_lets_its_archive_be_merged() {
-    pin_seed(STUCK_ADOPTION_SEED);
     assert_full_network_merges(28, 500_000, LARGE_FILL);
 }
 
-#[test]
-fn peer_without_space_for_a_declaration_loses_nothing_once_its_limit_is_raised() {
-    pin_seed(STUCK_ADOPTION_SEED);
-    let limit_bytes = Arc::new(Mutex::new(500_000));
+/// Declares a full network lost while one peer has no space for the records of that. `script` gets the keys,
+/// that peer, and the limit of the peers that start later.
+fn run_with_overfull_peer(script: impl AsyncFnOnce(&Cluster, &[Key], usize, &Mutex<u64>)) {
+    let limit_bytes = Arc::new(Mutex::new(200_000));
     let shared_limit_bytes = limit_bytes.clone();
     let mut options = build_limited_options(*limit_bytes.lock());
     let configure_node = options.configure_node;
@@ -542,17 +537,33 @@ fn peer_without_space_for_a_declaration_loses_nothing_once_its_limit_is_raised()
         config.store.storage_limit_bytes = Some(*shared_limit_bytes.lock());
     });
     run_outside_history(options, async |cluster| {
-        let keys = declare_full_network_lost(cluster, 28, LARGE_FILL).await;
+        let (keys, peer) = (fill_network(cluster, 14, SMALL_FILL).await, 13);
+        *limit_bytes.lock() = cluster.get_node(peer).unwrap().get_status().disk_bytes;
+        restart_peers(cluster, &[peer]);
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        declare_every_range_lost(cluster).await;
+        script(cluster, &keys, peer, &limit_bytes).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "is running): free space on full ones")]
+fn peer_without_space_for_a_declaration_lets_its_archive_be_merged() {
+    run_with_overfull_peer(async |cluster, keys, _, _| assert_keys_are_merged(cluster, keys).await);
+}
+
+#[test]
+fn peer_without_space_for_a_declaration_loses_nothing_once_its_limit_is_raised() {
+    run_with_overfull_peer(async |cluster, keys, peer, limit_bytes| {
         let error = cluster.merge_archives(0, KeyInterval::default()).await.unwrap_err();
         let names_peer = |&peer: &usize| {
             format!("{error:?}").contains(&cluster.get_contact(peer).id.to_string())
         };
-        let full_peers = Vec::from_iter((0..28).filter(names_peer));
-        assert_eq!(full_peers.len(), 1, "{error:?}");
-        *limit_bytes.lock() = 600_000;
-        restart_peers(cluster, &full_peers);
+        assert_eq!(Vec::from_iter((0..14).filter(names_peer)), [peer], "{error:?}");
+        *limit_bytes.lock() = 240_000;
+        restart_peers(cluster, &[peer]);
         cluster.sleep(STEP_TIMEOUT / 2).await;
-        assert_keys_are_merged(cluster, &keys).await;
+        assert_keys_are_merged(cluster, keys).await;
     });
 }
 
