@@ -31,17 +31,26 @@ pub(crate) fn encode_message(message: Bytes, is_link_slow: bool) -> Bytes {
     }
 }
 
+/// Returns the length of the message that `payload` carries, which is at most [`MAX_MESSAGE_BYTES`].
+pub(crate) fn read_message_length(payload: &[u8]) -> Result<usize, ConnectionError> {
+    if !payload.starts_with(&MAGIC_NUMBER) {
+        return Ok(payload.len());
+    }
+    match zstd::zstd_safe::get_frame_content_size(payload) {
+        Ok(Some(byte_count)) if byte_count <= MAX_MESSAGE_BYTES as u64 => Ok(byte_count as usize),
+        _ => Err(ConnectionError::Protocol(format!(
+            "compressed message states no length of at most {MAX_MESSAGE_BYTES} bytes"
+        ))),
+    }
+}
+
 /// Returns the message that `payload` carries. It allocates at most [`MAX_MESSAGE_BYTES`].
 pub(crate) fn decode_message(payload: Bytes) -> Result<Bytes, ConnectionError> {
     if !payload.starts_with(&MAGIC_NUMBER) {
         return Ok(payload);
     }
-    let to_error = |reason| ConnectionError::Protocol(format!("compressed message {reason}"));
-    let byte_count = zstd::zstd_safe::get_frame_content_size(&payload).ok().flatten();
-    let byte_count =
-        byte_count.filter(|count| *count <= MAX_MESSAGE_BYTES as u64).ok_or_else(|| {
-            to_error(format!("states no length of at most {MAX_MESSAGE_BYTES} bytes"))
-        })?;
-    let message = zstd::bulk::decompress(&payload, byte_count as usize);
-    message.map(Bytes::from).map_err(|error| to_error(format!("is malformed: {error}")))
+    let message = zstd::bulk::decompress(&payload, read_message_length(&payload)?);
+    let to_error =
+        |error| ConnectionError::Protocol(format!("compressed message is malformed: {error}"));
+    message.map(Bytes::from).map_err(to_error)
 }

@@ -210,7 +210,9 @@ pub struct Frame {
 struct PartialMessage {
     class: TrafficClass,
     total_bytes: usize,
-    payload: Vec<u8>,
+    received_bytes: usize,
+    /// `None` if the message is discarded.
+    payload: Option<Vec<u8>>,
 }
 
 /// Splits a byte stream into frames, and reassembles their messages.
@@ -239,8 +241,10 @@ impl Decoder {
             },
         };
         let chunk_end = message.total_bytes - header.remaining_bytes as usize;
-        message.payload.extend_from_slice(take_prefix(input, chunk_end - message.payload.len()));
-        if message.payload.len() < chunk_end {
+        let bytes = take_prefix(input, chunk_end - message.received_bytes);
+        message.received_bytes += bytes.len();
+        message.payload.iter_mut().for_each(|payload| payload.extend_from_slice(bytes));
+        if message.received_bytes < chunk_end {
             self.current_frame = Some((header, message));
             return Ok(None);
         }
@@ -258,7 +262,13 @@ impl Decoder {
         if message.total_bytes > usize::from(header.chunk_bytes) {
             self.window_bytes[header.class.get_priority_index()] -= message.total_bytes;
         }
-        Ok(Some(Frame { header, message: Some(message.payload.into()) }))
+        Ok(Some(Frame { header, message: Some(message.payload.unwrap_or_default().into()) }))
+    }
+
+    /// Frees the incomplete request `call_id`, and skips its rest. Its last frame has an empty message.
+    pub(crate) fn discard_request(&mut self, call_id: u32) {
+        let request = self.partial_messages.get_mut(&(FrameKind::Request, call_id));
+        request.into_iter().for_each(|request| request.payload = None);
     }
 
     /// Returns true if the input so far ends inside a frame or a message.
@@ -293,7 +303,7 @@ impl Decoder {
     fn remove_partial_message(&mut self, kind: FrameKind, call_id: u32) -> Option<PartialMessage> {
         let message = self.partial_messages.remove(&(kind, call_id))?;
         self.missing_bytes[message.class.get_priority_index()] -=
-            message.total_bytes - message.payload.len();
+            message.total_bytes - message.received_bytes;
         Some(message)
     }
 
@@ -301,7 +311,7 @@ impl Decoder {
         let missing_bytes = usize::from(header.chunk_bytes) + header.remaining_bytes as usize;
         if let Some(message) = self.remove_partial_message(header.kind, header.call_id) {
             let is_consistent = message.class == header.class
-                && message.payload.len() + missing_bytes == message.total_bytes;
+                && message.received_bytes + missing_bytes == message.total_bytes;
             return is_consistent.then_some(message).ok_or(FrameError::InconsistentChunk(header));
         }
         if header.remaining_bytes > 0 {
@@ -311,8 +321,13 @@ impl Decoder {
             }
             *window_bytes += missing_bytes;
         }
-        let payload = Vec::with_capacity(missing_bytes);
-        Ok(PartialMessage { class: header.class, total_bytes: missing_bytes, payload })
+        let payload = Some(Vec::with_capacity(missing_bytes));
+        Ok(PartialMessage {
+            class: header.class,
+            total_bytes: missing_bytes,
+            received_bytes: 0,
+            payload,
+        })
     }
 }
 

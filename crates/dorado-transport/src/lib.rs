@@ -23,6 +23,7 @@ pub mod parsers;
 mod pool;
 mod quic;
 mod receiver;
+mod request_memory;
 mod silence;
 mod socket;
 #[cfg(test)]

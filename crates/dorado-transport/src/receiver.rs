@@ -13,15 +13,17 @@ use std::{
 use bytes::Bytes;
 use dorado_core::PeerId;
 use dorado_net::{ResponseEncoder, TrafficClass};
+use rustc_hash::FxHashMap;
 
 use crate::{
-    compression::{decode_message, encode_message},
+    compression::{decode_message, encode_message, read_message_length},
     connection::Connection,
     credit::CreditIssuer,
     delay::{DelayMeter, DelaySample},
-    frame::{Decoder, Frame, FrameKind, Header},
+    frame::{CHUNK_BYTES, Decoder, Frame, FrameKind, Header},
     nat,
     pacer::Pacers,
+    request_memory::RequestCharge,
     tls::ConnectionError,
     transport::Shared,
 };
@@ -35,6 +37,8 @@ pub(crate) struct Receiver {
     /// True while the connection passes through a relay.
     pub is_relayed: bool,
     pub decoder: Decoder,
+    /// The charges of the incomplete requests by call id. `None` is a request that is being discarded.
+    partial_requests: FxHashMap<u32, Option<RequestCharge>>,
     pub credit_issuer: CreditIssuer,
     /// The bytes of frames that used credit, since the driver last took the count.
     pub credited_bytes: usize,
@@ -64,6 +68,7 @@ impl Receiver {
             source,
             is_relayed: false,
             decoder: Decoder::default(),
+            partial_requests: FxHashMap::default(),
             credited_bytes: 0,
             delay_meter: is_paced.then(DelayMeter::new),
             is_pong_due: false,
@@ -96,16 +101,18 @@ impl Receiver {
         if let Some(meter) = self.delay_meter.as_mut().filter(|_| header.is_paced()) {
             meter.record_delivery(header.get_frame_bytes());
         }
-        if matches!(header.kind, FrameKind::Request | FrameKind::Response) {
+        if header.kind == FrameKind::Response {
             frame.message = frame.message.map(decode_message).transpose()?;
         }
         match header.kind {
-            FrameKind::Request | FrameKind::Service => {
+            FrameKind::Request => self.handle_request_chunk(frame)?,
+            FrameKind::Service => {
                 self.shared.record_use(&self.connection);
                 if let Some(request) = frame.message {
-                    self.start_handler(header, request)?;
+                    self.start_handler(header, request, None)?;
                 }
             }
+            FrameKind::Withdrawal => drop(self.partial_requests.remove(&header.call_id)),
             FrameKind::Response | FrameKind::Refusal | FrameKind::Abort => {
                 self.connection.handle_answer(frame)?
             }
@@ -130,11 +137,47 @@ impl Receiver {
                 self.record_sample(&self.shared.upload_pacers, &self.shared.sent_bytes, sample);
             }
             FrameKind::Ping => self.is_pong_due = true,
-            FrameKind::Pong | FrameKind::Withdrawal | FrameKind::Forward | FrameKind::Delivery => {}
+            FrameKind::Pong | FrameKind::Forward | FrameKind::Delivery => {}
             FrameKind::Close => {
                 self.has_received_close = true;
                 self.shared.pool.lock().drain_connection(self.connection.id);
             }
+        }
+        Ok(())
+    }
+
+    /// Charges a chunk of a request, and starts its handler after the last. A short request needs no charge.
+    fn handle_request_chunk(
+        &mut self,
+        Frame { header, message }: Frame,
+    ) -> Result<(), ConnectionError> {
+        self.shared.record_use(&self.connection);
+        let memory = &self.shared.request_memory;
+        let earlier_charge = self.partial_requests.remove(&header.call_id);
+        let is_discarded = matches!(earlier_charge, Some(None));
+        let take_charge =
+            || earlier_charge.unwrap_or_else(|| Some(memory.create_charge(header.class)));
+        let Some(payload) = message else {
+            let charge =
+                take_charge().and_then(|charge| charge.add_bytes(header.chunk_bytes.into()));
+            if charge.is_none() {
+                self.decoder.discard_request(header.call_id);
+            }
+            self.partial_requests.insert(header.call_id, charge);
+            return Ok(());
+        };
+        let byte_count = read_message_length(&payload)?;
+        if byte_count <= CHUNK_BYTES && !is_discarded {
+            return self.start_handler(header, decode_message(payload)?, None);
+        }
+        if let Some(charge) = take_charge().and_then(|charge| charge.raise_to(byte_count)) {
+            return self.start_handler(header, decode_message(payload)?, Some(charge));
+        }
+        if let Some(call) = self.connection.admit_request(header, 0)? {
+            call.send_answer(Err(format!(
+                "the requests of all connections exceed the peer's limit of {} bytes",
+                memory.max_bytes
+            )));
         }
         Ok(())
     }
@@ -167,7 +210,12 @@ impl Receiver {
     }
 
     /// Runs the handler in its own task, so that a failure of the connection does not cancel it.
-    fn start_handler(&self, header: Header, request: Bytes) -> Result<(), ConnectionError> {
+    fn start_handler(
+        &self,
+        header: Header,
+        request: Bytes,
+        charge: Option<RequestCharge>,
+    ) -> Result<(), ConnectionError> {
         let Some(call) = self.connection.admit_request(header, request.len())? else {
             return Ok(());
         };
@@ -188,7 +236,9 @@ impl Receiver {
             false => |response| encode_message(response, false),
         };
         tokio::spawn(async move {
-            call.send_answer(Ok(handler.create_payload(sender, request, encode).await));
+            let payload = handler.create_payload(sender, request, encode).await;
+            drop(charge);
+            call.send_answer(Ok(payload));
         });
         Ok(())
     }

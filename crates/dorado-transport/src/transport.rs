@@ -37,6 +37,7 @@ use crate::{
     pacer::{DOWNLOAD_TARGET_MS, Pacers, UPLOAD_TARGET_MS},
     pool::Pool,
     quic::{DirectEndpoint, JumpStartFactory, LinkShare},
+    request_memory::RequestMemory,
     silence::SilenceHistory,
     tls::{ConnectionError, Session},
     uplink::{Uplink, run_uplink_probes},
@@ -52,6 +53,7 @@ pub(crate) struct Shared {
     /// Locked before a connection's state, never after.
     pub pool: Mutex<Pool>,
     pub handler: RwLock<Option<Arc<dyn RequestHandler>>>,
+    pub request_memory: Arc<RequestMemory>,
     pub uplink: Uplink,
     /// Its rate follows `uplink`.
     pub upload_limiter: Option<Arc<RateLimiter>>,
@@ -183,6 +185,7 @@ impl SocketTransport {
             started_at: Instant::now(),
             silence_history: Mutex::new(SilenceHistory::new(options.silence_timeout)),
             handler: RwLock::new(None),
+            request_memory: RequestMemory::new(&options),
             uplink: Uplink::default(),
             upload_limiter,
             download_limiter: options.download_bytes_per_second.map(RateLimiter::new),

@@ -94,3 +94,37 @@ async fn charge_of_a_compressed_response_lasts_until_it_leaves_the_send_queue() 
     drop((call, client));
     wait_until("the charge is released", || Arc::strong_count(&handler.0) == 1).await;
 }
+
+#[tokio::test]
+async fn requests_of_all_connections_share_a_limit_that_counts_their_expansion() {
+    let rate = Some(1 << 30);
+    let options = TransportOptions {
+        upload_bytes_per_second: rate,
+        download_bytes_per_second: rate,
+        ..create_options(LONG_TIMEOUT)
+    };
+    let server = TestPeer::start_with(options.clone()).await;
+    let largest = Bytes::from([&b"hold"[..], &vec![0; MAX_MESSAGE_BYTES - 4]].concat());
+    let (mut clients, mut held_calls) = (Vec::new(), Vec::new());
+    for _ in 0..4 {
+        let client = TestPeer::start_with(options.clone()).await;
+        client.get_shared().is_loopback_paced.store(true, Ordering::Relaxed);
+        held_calls
+            .extend([(); 4].map(|()| client.send_request(server.destination, largest.clone())));
+        clients.push(client);
+    }
+    wait_until("128 MiB are in handlers", || server.get_request_count() == 16).await;
+    let long_requests = [Bytes::from(vec![0; 100_000]), create_payload(0, 100_000)];
+    for request in long_requests.clone() {
+        let result = clients[0].send_request(server.destination, request).await;
+        assert_error(result, CallError::Refused, "all connections");
+    }
+    clients[0].assert_echo(server.destination).await;
+    server.release_requests();
+    futures::future::try_join_all(held_calls).await.unwrap();
+    for request in long_requests {
+        assert!(
+            clients[0].send_request(server.destination, request.clone()).await.unwrap() == request
+        );
+    }
+}
