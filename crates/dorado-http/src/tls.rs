@@ -6,7 +6,10 @@
 use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use parking_lot::RwLock;
-use tokio::{io::AsyncWriteExt, net::TcpStream};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, join},
+    net::TcpStream,
+};
 use tokio_rustls::{
     TlsAcceptor,
     rustls::{
@@ -17,13 +20,15 @@ use tokio_rustls::{
             pem::{self, PemObject},
         },
     },
-    server::TlsStream,
 };
 
 /// How often the files are read again, so that a renewed certificate needs no restart.
 const RELOAD_INTERVAL: Duration = Duration::from_secs(60);
 /// The first byte of a TLS handshake. No HTTP method starts with it.
 const HANDSHAKE_RECORD_TYPE: u8 = 22;
+/// The limit on a client's part of a handshake, which takes about 2 KB with a post-quantum key. rustls would
+/// buffer 64 KB for each connection.
+const MAX_HANDSHAKE_BYTES: u64 = 8 << 10;
 const PLAIN_REFUSAL_BODY: &str =
     r#"{"error":{"code":"forbidden","message":"this peer requires TLS: use https://"}}"#;
 
@@ -66,12 +71,16 @@ impl TlsCertificate {
     pub(crate) async fn accept_connection<'a>(
         &self,
         stream: &'a mut TcpStream,
-    ) -> io::Result<Option<TlsStream<&'a mut TcpStream>>> {
+    ) -> io::Result<Option<impl AsyncRead + AsyncWrite + use<'a>>> {
         let mut first_byte = [0];
         stream.peek(&mut first_byte).await?;
         if first_byte == [HANDSHAKE_RECORD_TYPE] {
             let acceptor = self.acceptor.read().clone();
-            return acceptor.accept(stream).await.map(Some);
+            let (reader, writer) = stream.split();
+            let mut session =
+                acceptor.accept(join(reader.take(MAX_HANDSHAKE_BYTES), writer)).await?;
+            session.get_mut().0.reader_mut().set_limit(u64::MAX);
+            return Ok(Some(session));
         } else if is_same_machine(stream.peer_addr()?, stream.local_addr()?) {
             return Ok(None);
         }
