@@ -17,6 +17,8 @@ use crate::TransportOptions;
 pub(crate) const MAX_WAITING_DIALS: usize = 1024;
 /// The limit on destinations with a backoff.
 const MAX_BACKOFF_COUNT: usize = 4096;
+/// The failures after which a backoff has its maximum.
+const BACKOFF_STEP_COUNT: u32 = 5;
 /// A backoff is forgotten after this many timeouts without a failure.
 const BACKOFF_MEMORY_TIMEOUTS: u32 = 10;
 
@@ -123,6 +125,13 @@ impl DialQueue {
         Some(self.waiting.remove(index).connection_id)
     }
 
+    /// Returns true if the host of `key` has rejected so many dials that their backoff has stopped growing.
+    pub fn is_rejecting(&self, key: DialKey) -> bool {
+        self.backoffs.get(&key).is_some_and(|backoff| {
+            backoff.cost == FailureCost::Low && backoff.failure_count > BACKOFF_STEP_COUNT
+        })
+    }
+
     pub fn clear_backoff(&mut self, key: DialKey) {
         if self.backoffs.remove(&key).is_some() {
             let has_key =
@@ -152,7 +161,7 @@ impl DialQueue {
         };
         let delay = match failure_count {
             1 => Duration::ZERO,
-            count => max_delay / (1 << 5u32.saturating_sub(count)),
+            count => max_delay / (1 << BACKOFF_STEP_COUNT.saturating_sub(count)),
         };
         let retry_at = now + delay.mul_f64(1.0 - jitter / 2.0);
         self.backoffs.insert(key, Backoff { failure_count, cost, retry_at });

@@ -11,6 +11,7 @@ use std::{
     pin::Pin,
     sync::{Arc, atomic::Ordering},
     task::{Context, Poll},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -36,13 +37,18 @@ use crate::{
 /// The download reservation after a short read. It is small so that a connection with little
 /// input does not delay the others by reserving bytes that it returns.
 const MIN_READ_BYTES: usize = 2 << 10;
+/// How often an idle QUIC connection counts its keep-alives.
+const IDLE_COUNT_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) struct Driver {
     stream: TlsStream,
     receiver: Receiver,
     liveness: Liveness,
-    /// The next tick while `is_ticking`, and otherwise the idle timeout.
+    /// The next tick while `is_ticking`. Otherwise `idle_deadline`, or an earlier count of packets.
     timer: Pin<Box<Sleep>>,
+    idle_deadline: Instant,
+    /// What this connection has added to [`Shared::link_bytes`].
+    link_bytes: u64,
     is_ticking: bool,
     is_ping_due: bool,
     /// Bytes have arrived since the last tick.
@@ -104,7 +110,8 @@ impl Driver {
             Receiver::new(shared.clone(), connection.clone(), session.peer, source, is_paced);
         receiver.is_relayed = socket.is_relayed();
         let handshake_bytes = session.handshake_bytes.sent + session.handshake_bytes.received;
-        shared.link_bytes.fetch_add(overhead.get_link_bytes(handshake_bytes), Ordering::Relaxed);
+        let link_bytes = overhead.get_link_bytes(handshake_bytes);
+        shared.link_bytes.fetch_add(link_bytes, Ordering::Relaxed);
         let limiters = Limiters::select(&receiver);
         if let Some(limiter) = limiters.upload.limit.as_ref().filter(|_| !receiver.is_relayed) {
             limiter.settle_reservation(0, session.handshake_bytes.sent);
@@ -121,6 +128,8 @@ impl Driver {
                 shared.started_at,
                 shared.get_silence_timeout(),
             ))),
+            idle_deadline: Instant::now(),
+            link_bytes,
             is_ticking: true,
             is_ping_due: false,
             has_recent_input: false,
@@ -223,8 +232,7 @@ impl Driver {
             if !self.receiver.is_relayed {
                 self.receiver.credit_issuer.record_arrival(read_bytes);
             }
-            let link_bytes = self.overhead.get_link_bytes(read_bytes);
-            self.receiver.shared.link_bytes.fetch_add(link_bytes, Ordering::Relaxed);
+            self.add_link_bytes(self.overhead.get_link_bytes(read_bytes));
             self.liveness.record_receive();
             self.has_partial_record = !has_plaintext;
             self.has_recent_input = true;
@@ -233,6 +241,11 @@ impl Driver {
             }
         }
         Ok(read_bytes > 0)
+    }
+
+    fn add_link_bytes(&mut self, byte_count: u64) {
+        self.link_bytes += byte_count;
+        self.receiver.shared.link_bytes.fetch_add(byte_count, Ordering::Relaxed);
     }
 
     fn check_timer(
@@ -276,17 +289,25 @@ impl Driver {
                 }
                 TickAction::StopTicking => {
                     self.is_ticking = false;
+                    self.idle_deadline = Instant::now() + shared.options.idle_timeout;
                     self.stream.release_memory();
                     decoder.release_memory();
                     connection.release_memory();
                     shared.pool.lock().evict_excess_connections(None);
                 }
             }
-        } else {
+        } else if Instant::now() >= self.idle_deadline {
             shared.pool.lock().drain_connection(connection.id);
         }
-        let idle_deadline = Instant::now() + shared.options.idle_timeout;
-        self.timer.set(sleep_until(if self.is_ticking { get_tick_time() } else { idle_deadline }));
+        self.timer.set(sleep_until(match &self.stream.socket {
+            _ if self.is_ticking => get_tick_time(),
+            Socket::Quic(_) => self.idle_deadline.min(Instant::now() + IDLE_COUNT_INTERVAL),
+            Socket::Tcp(_) => self.idle_deadline,
+        }));
+        // Keep-alives, hole punching and retransmissions belong to no frame.
+        if let Socket::Quic(stream) = &self.stream.socket {
+            self.add_link_bytes(stream.get_link_bytes().saturating_sub(self.link_bytes));
+        }
         // The next poll registers the new timer.
         context.waker().wake_by_ref();
         Ok(())
@@ -305,12 +326,12 @@ impl Driver {
         let (mut batch, has_backlog) = self.receiver.connection.pop_batch(allowances);
         let is_reservation_used = !batch.is_empty();
         self.append_signals(context, status, &mut batch);
-        let shared = &self.receiver.shared;
         if batch.is_empty() && allowances == PerClass::default() {
             return Ok(());
         }
         let wire_bytes = if batch.is_empty() { 0 } else { self.stream.encrypt_batch(&batch)? };
-        shared.link_bytes.fetch_add(self.overhead.get_link_bytes(wire_bytes), Ordering::Relaxed);
+        self.add_link_bytes(self.overhead.get_link_bytes(wire_bytes));
+        let shared = &self.receiver.shared;
         if let Some(limiter) = &self.limiters.download.limit {
             limiter.charge_acknowledgements(self.overhead.get_acknowledgement_bytes(wire_bytes));
         }

@@ -234,6 +234,11 @@ impl SocketTransport {
         self.shared.link_bytes.load(Ordering::Relaxed)
     }
 
+    /// While `is_withdrawn`, this peer stays the relay only of clients that find no other.
+    pub fn set_relay_withdrawn(&self, is_withdrawn: bool) {
+        self.shared.nat.is_relay_withdrawn.store(is_withdrawn, Ordering::Relaxed);
+    }
+
     /// Replaces [`TransportOptions::advertised_address`]. It has no effect on a discovered address.
     pub fn set_advertised_address(&self, address: SocketAddr) {
         self.shared.nat.set_configured_address(address);

@@ -92,8 +92,11 @@ async fn dial_any_path(
             result => return result,
         }
     }
+    let is_rejecting = shared.pool.lock().dial_queue.is_rejecting((address, peer));
     let dial_listener = |timeout| {
-        apply_timeout(timeout, async move { dial_address(shared, address).await.map(Box::new) })
+        apply_timeout(timeout, async move {
+            dial_address(shared, address, is_rejecting).await.map(Box::new)
+        })
     };
     let (timeout, mut session) = (shared.get_silence_timeout(), None);
     if let Some(target) = peer.filter(|_| listener.is_none())

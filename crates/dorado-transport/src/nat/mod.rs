@@ -154,6 +154,8 @@ pub(crate) struct Nat {
     pub routes: Mutex<routes::Routes>,
     pub prepayment: prepayment::Prepayment,
     pub relay_share: relay_share::RelayShare,
+    /// True if clients should take any other relay.
+    pub is_relay_withdrawn: AtomicBool,
     load_meter: Mutex<relay_load::LoadMeter>,
     slow_relays: Mutex<relay_delay::SlowRelays>,
     /// The bytes of this peer's own relayed packets in both directions, since they were last checked.
@@ -197,6 +199,7 @@ impl Nat {
             routes: Mutex::default(),
             prepayment: Default::default(),
             relay_share: relay_share::RelayShare::new(),
+            is_relay_withdrawn: AtomicBool::new(false),
             load_meter: Mutex::new(relay_load::LoadMeter::new()),
             slow_relays: Mutex::default(),
             relayed_packet_bytes: AtomicU64::new(0),

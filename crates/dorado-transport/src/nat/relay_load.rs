@@ -84,6 +84,9 @@ fn get_upload_rate(shared: &Shared) -> u64 {
 /// Returns this peer's offer as a relay that has `other_client_count` clients.
 pub(super) fn create_offer(shared: &Shared, other_client_count: u32) -> RelayOffer {
     let uplink_bytes_per_second = get_upload_rate(shared).min(MAX_UPLINK_BYTES_PER_SECOND);
+    let is_withdrawn = shared.nat.is_relay_withdrawn.load(Ordering::Relaxed);
+    // That is worse than any other offer, but a client without another relay stays.
+    let other_client_count = if is_withdrawn { u32::MAX } else { other_client_count };
     let uptime_seconds = shared.started_at.elapsed().as_secs();
     let is_unmeasured =
         shared.upload_limiter.is_some() && shared.uplink.get_bytes_per_second().is_none();
@@ -97,6 +100,9 @@ pub(super) fn create_offer(shared: &Shared, other_client_count: u32) -> RelayOff
 
 /// Returns the bytes per second that a new flow through this peer can expect.
 pub(super) fn measure_free_rate(shared: &Shared) -> u32 {
+    if shared.nat.is_relay_withdrawn.load(Ordering::Relaxed) {
+        return 0;
+    }
     let counters = shared.sent_bytes.iter().chain([&shared.nat.forwarded_bytes]);
     let sent_bytes = counters.map(|counter| counter.load(Ordering::Relaxed)).sum();
     let used_rate = shared.nat.load_meter.lock().update_rate(sent_bytes) as u64;

@@ -161,10 +161,11 @@ fn create_session(
 /// Returns a session with the peer that listens at `address`, over QUIC or TCP.
 ///
 /// TCP decides every failure, so a refusal, a dead process and a foreign certificate are reported
-/// in one way.
+/// in one way. `is_rejecting` means that the host has rejected the last dials.
 pub(crate) async fn dial_address(
     shared: &Shared,
     address: SocketAddr,
+    is_rejecting: bool,
 ) -> Result<Session, ConnectionError> {
     #[cfg(test)]
     if *shared.unreachable_address.lock() == Some(address) {
@@ -182,6 +183,10 @@ pub(crate) async fn dial_address(
     let Some(endpoint) = shared.direct_endpoint.as_ref().filter(|_| is_quic_preferred) else {
         return Session::dial(address, credentials).await;
     };
+    if is_rejecting {
+        // A closed port costs both links 100 bytes over TCP, and 1,800 over QUIC.
+        TcpStream::connect(address).await?;
+    }
     let started_at = Instant::now();
     let mut tcp_dial = Box::pin(async {
         #[cfg(test)]

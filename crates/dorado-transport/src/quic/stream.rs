@@ -182,6 +182,13 @@ impl QuicStream {
         WireBytes { received: udp_rx.bytes as usize, sent: udp_tx.bytes as usize }
     }
 
+    /// Returns the bytes of all packets so far in both directions, with their IP and UDP headers.
+    pub fn get_link_bytes(&self) -> u64 {
+        const HEADER_BYTES: u64 = 28;
+        let ConnectionStats { udp_rx, udp_tx, .. } = self.connection.get_statistics();
+        udp_rx.bytes + udp_tx.bytes + HEADER_BYTES * (udp_rx.datagrams + udp_tx.datagrams)
+    }
+
     pub fn is_relayed(&self) -> bool {
         matches!(&self.connection, QuicConnection::Traversal { is_relayed, .. }
             if is_relayed.load(Ordering::Relaxed))

@@ -112,3 +112,29 @@ async fn restarted_peer_resets_the_connections_of_its_earlier_process() {
     assert!(matches!(first_result, Ok(_) | Err(CallError::Unreachable(_))), "{first_result:?}");
     client.assert_echo(destination).await;
 }
+
+#[tokio::test]
+async fn closed_port_gets_no_quic_handshake_once_its_backoff_is_full() {
+    let upload_bytes_per_second = Some(crate::quic::MAX_UPLOAD_BYTES_PER_SECOND);
+    let options = TransportOptions { upload_bytes_per_second, ..create_options(5 * SHORT_TIMEOUT) };
+    let client = TestPeer::start_with(options).await;
+    set_tcp_delay(&client, SHORT_TCP_DELAY);
+    // A socket that does not listen keeps its port closed.
+    let (_tcp_socket, udp_socket) = loop {
+        let tcp_socket = tokio::net::TcpSocket::new_v4().unwrap();
+        tcp_socket.bind(get_loopback_address()).unwrap();
+        if let Ok(udp_socket) = std::net::UdpSocket::bind(tcp_socket.local_addr().unwrap()) {
+            break (tcp_socket, udp_socket);
+        }
+    };
+    udp_socket.set_nonblocking(true).unwrap();
+    let destination = Destination { address: udp_socket.local_addr().unwrap(), peer: None };
+    let count_packets = async |dial_count| {
+        for _ in 0..dial_count {
+            assert_error(client.send_request(destination, "echo").await, CallError::Absent, "");
+        }
+        std::iter::from_fn(|| udp_socket.recv(&mut [0; 1]).ok()).count()
+    };
+    count_packets(12).await;
+    assert!(count_packets(8).await < 8);
+}

@@ -71,6 +71,33 @@ async fn client_leaves_a_relay_with_the_best_offer_if_its_answers_are_late() {
 }
 
 #[tokio::test]
+async fn client_leaves_a_withdrawn_relay_for_a_slower_one() {
+    let (withdrawn_relay, slow_relay) = (start_relay(20).await, start_relay(1).await);
+    withdrawn_relay.set_relay_withdrawn(true);
+    let _client_without_another_relay = start_client(&withdrawn_relay).await;
+    let client = TestPeer::start().await;
+    client.assert_echo(slow_relay.destination).await;
+    crate::nat::start_registration(client.get_shared(), withdrawn_relay.destination);
+    wait_for_relay(&client, &slow_relay).await;
+}
+
+#[tokio::test]
+async fn keep_alives_of_an_idle_punched_connection_count_as_link_bytes() {
+    let relay = start_relay(20).await;
+    let callee = start_client(&relay).await;
+    let caller = TestPeer::start_with(create_options(5 * SHORT_TIMEOUT)).await;
+    caller.get_shared().nat.own_address.send_modify(|own| own.reachability = Reachability::Unknown);
+    caller.assert_echo(get_contact(&callee)).await;
+    wait_until("the path is punched", || caller.get_counters().punched_connection_count == 1).await;
+    drop(relay);
+    for _ in 0..2 {
+        tokio::time::sleep(5 * SHORT_TIMEOUT).await;
+        let link_bytes = caller.get_link_bytes();
+        wait_until("a keep-alive is counted", || caller.get_link_bytes() > link_bytes).await;
+    }
+}
+
+#[tokio::test]
 async fn path_is_direct_once_a_hole_is_punched() {
     let relay = start_relay(20).await;
     let (caller, callee) = (start_client(&relay).await, start_client(&relay).await);

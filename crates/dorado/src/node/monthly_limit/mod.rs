@@ -153,8 +153,11 @@ impl MonthlyLimit {
             }
             if new_mode == TrafficMode::Offline {
                 switch.close_transport();
-            } else if let Err(error) = switch.open_transport().await {
-                tracing::warn!("{error:#}");
+            } else {
+                match switch.open_transport().await {
+                    Ok(transport) => transport.set_relay_withdrawn(must_leave),
+                    Err(error) => tracing::warn!("{error:#}"),
+                }
             }
             self.save_ahead();
             let remaining_bytes = self.usage.compute_remaining_bytes(self.limit_bytes);
