@@ -170,3 +170,13 @@ def test_plain_http_to_a_tls_port_names_its_cause(key_directory: Path) -> None:
         client = dorado.connect(api=f"127.0.0.1:{listener.getsockname()[1]}", token="token")
         with pytest.raises(dorado.PeerUnreachableError, match="use https://"):
             client.readings("a")
+
+
+def test_oversized_handshake_ends_its_connection(tls_cluster: LocalCluster) -> None:
+    host, port = tls_cluster.peers[0]["api"].split(":")
+    hello_start = b"\x01\x00\xff\xf0\x03\x03".ljust(16_000, b"a")
+    # The timeout is shorter than that of an idle connection.
+    with socket.create_connection((host, int(port)), timeout=20) as connection:
+        connection.sendall(b"\x16\x03\x01" + len(hello_start).to_bytes(2, "big") + hello_start)
+        while connection.recv(1024):
+            pass
