@@ -63,6 +63,7 @@ struct UdpProxy {
     /// Makes the packets to the peer come from `MIGRATED_IP`.
     has_migrated: AtomicBool,
     drops_long_packets: AtomicBool,
+    relayed_bytes: AtomicUsize,
 }
 
 impl UdpProxy {
@@ -73,6 +74,7 @@ impl UdpProxy {
             destination: Destination { address: socket.local_addr().unwrap(), ..target },
             has_migrated: false.into(),
             drops_long_packets: false.into(),
+            relayed_bytes: 0.into(),
         });
         let settings = proxy.clone();
         tokio::spawn(async move {
@@ -93,6 +95,7 @@ impl UdpProxy {
                     false => (&socket, target.address),
                 };
                 if packet.len() < 600 || !settings.drops_long_packets.load(Ordering::Relaxed) {
+                    settings.relayed_bytes.fetch_add(packet.len(), Ordering::Relaxed);
                     let _ = sender.send_to(packet, address).await;
                 }
             }
@@ -430,4 +433,16 @@ async fn relayed_peer_leaves_a_dial_of_its_udp_port_to_the_owner_of_the_tcp_port
     *caller.get_shared().tcp_dial_delay.lock() = SHORT_TIMEOUT;
     caller.assert_echo(Destination { peer: None, ..start_split_port(&target, &other).await }).await;
     assert_eq!(other.get_request_count(), 0);
+}
+
+/// QUIC's probes of the path's MTU follow the handshake at once, and stand in for its keep-alives.
+#[tokio::test]
+async fn packets_without_frames_count_as_link_bytes() {
+    let (peer, other) =
+        (start_quic_peer(SILENCE_TIMEOUT).await, start_quic_peer(LONG_TIMEOUT).await);
+    let proxy = UdpProxy::start(other.destination).await;
+    peer.assert_echo(proxy.destination).await;
+    tokio::time::sleep(SHORT_TIMEOUT).await;
+    let is_counted = || peer.get_link_bytes() >= proxy.relayed_bytes.load(Ordering::Relaxed) as u64;
+    wait_until("every packet is counted", is_counted).await;
 }

@@ -82,22 +82,6 @@ async fn client_leaves_a_withdrawn_relay_for_a_slower_one() {
 }
 
 #[tokio::test]
-async fn keep_alives_of_an_idle_punched_connection_count_as_link_bytes() {
-    let relay = start_relay(20).await;
-    let callee = start_client(&relay).await;
-    let caller = TestPeer::start_with(create_options(5 * SHORT_TIMEOUT)).await;
-    caller.get_shared().nat.own_address.send_modify(|own| own.reachability = Reachability::Unknown);
-    caller.assert_echo(get_contact(&callee)).await;
-    wait_until("the path is punched", || caller.get_counters().punched_connection_count == 1).await;
-    drop(relay);
-    for _ in 0..2 {
-        tokio::time::sleep(5 * SHORT_TIMEOUT).await;
-        let link_bytes = caller.get_link_bytes();
-        wait_until("a keep-alive is counted", || caller.get_link_bytes() > link_bytes).await;
-    }
-}
-
-#[tokio::test]
 async fn path_is_direct_once_a_hole_is_punched() {
     let relay = start_relay(20).await;
     let (caller, callee) = (start_client(&relay).await, start_client(&relay).await);
