@@ -6,7 +6,7 @@
 //! A file that cannot be read is never replaced. It is renamed, and is a spool of its own once it is readable.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashSet},
     io,
     path::{Path, PathBuf},
     sync::{
@@ -58,7 +58,22 @@ pub struct SpoolOptions {
 
 /// Returns the number of unacknowledged uploads in the spool's file at `path`.
 pub fn count_spooled_uploads(path: &Path) -> io::Result<usize> {
-    Ok(SpoolState::new(read_records(path)?, 0).list_entries(false).count())
+    // The peer calls this beside its own spool, so it must not load the uploads again.
+    read_records(path, |records| {
+        let mut ids = HashSet::new();
+        for record in records {
+            match record {
+                Record::Added { id, .. } => ids.insert(id),
+                Record::Acknowledged { id } | Record::Removed { id } => ids.remove(&id),
+                Record::FormatVersion(_) | Record::Attempted { .. } => continue,
+            };
+        }
+        ids.len()
+    })
+}
+
+fn load_state(path: &Path, max_disk_bytes: usize) -> io::Result<SpoolState> {
+    read_records(path, |records| SpoolState::new(records, max_disk_bytes))
 }
 
 pub struct Spool {
@@ -74,15 +89,16 @@ pub struct Spool {
 impl Spool {
     /// Loads the uploads of an earlier process. See also [`Spool::replay_unreadable_files`].
     pub async fn open(node: Node, options: SpoolOptions) -> Arc<Spool> {
-        let path = options.path.clone();
-        let records = spawn_blocking(move || read_records(&path).or_else(|_| read_records(&path)));
-        let records = records.await.expect("reading does not panic").inspect_err(|error| {
+        let SpoolOptions { path, max_disk_bytes } = options.clone();
+        let load = move || load_state(&path, max_disk_bytes);
+        let state = spawn_blocking(move || load().or_else(|_| load())).await;
+        let state = state.expect("loading does not panic").inspect_err(|error| {
             tracing::error!(%error, "cannot read {}; starting a new spool", options.path.display());
         });
         Arc::new(Spool {
             node,
-            needs_rename: records.is_err().into(),
-            state: SpoolState::new(records.unwrap_or_default(), options.max_disk_bytes).into(),
+            needs_rename: state.is_err().into(),
+            state: state.unwrap_or_else(|_| SpoolState::new([], max_disk_bytes)).into(),
             undecided_file: Arc::new(UndecidedFile::new(&options.path).into()),
             options,
         })
@@ -100,11 +116,12 @@ impl Spool {
 
     /// The file records its own attempts, so no crash leaves an upload in two spools.
     async fn replay_unreadable_file(&self, path: PathBuf) {
-        let records = retry_file_operation(&path, read_records).await;
+        let max_disk_bytes = self.options.max_disk_bytes;
+        let state = retry_file_operation(&path, move |path| load_state(path, max_disk_bytes)).await;
         let spool = Arc::new(Spool {
             node: self.node.clone(),
-            state: SpoolState::new(records, self.options.max_disk_bytes).into(),
-            options: SpoolOptions { path, ..self.options },
+            state: state.into(),
+            options: SpoolOptions { path, max_disk_bytes },
             needs_rename: false.into(),
             undecided_file: self.undecided_file.clone(),
         });
@@ -352,7 +369,7 @@ impl Spool {
 /// Calls `operation` with `path` at growing intervals, until it succeeds.
 async fn retry_file_operation<T: Send + 'static>(
     path: &Path,
-    operation: fn(&Path) -> io::Result<T>,
+    operation: impl Fn(&Path) -> io::Result<T> + Copy + Send + 'static,
 ) -> T {
     let mut interval = REPLAY_INTERVAL;
     loop {

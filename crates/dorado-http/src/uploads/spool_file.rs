@@ -5,7 +5,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Write},
+    io::{self, BufRead, BufReader, BufWriter, Write},
     os::unix::fs::OpenOptionsExt,
     path::Path,
     sync::Arc,
@@ -52,25 +52,32 @@ fn decode_record(line: &[u8]) -> Option<Record> {
     serde_json::from_slice(json).ok().filter(|_| is_intact)
 }
 
-/// Returns the intact records. An absent file has none.
-pub fn read_records(path: &Path) -> io::Result<Vec<Record>> {
-    let contents = match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-        result => result?,
+/// Returns the output of `consume` for the intact records, which it gets one at a time. An absent file has none.
+pub fn read_records<T>(
+    path: &Path,
+    consume: impl FnOnce(&mut dyn Iterator<Item = Record>) -> T,
+) -> io::Result<T> {
+    let file = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        result => Some(result?),
     };
-    let mut records = Vec::new();
-    for line in contents.split(|byte| *byte == b'\n').filter(|line| !line.is_empty()) {
-        match decode_record(line) {
-            Some(Record::FormatVersion(version)) if version != FORMAT_VERSION => {
-                let cause =
-                    format!("spool has format version {version}, expected {FORMAT_VERSION}");
-                return Err(io::Error::other(cause));
-            }
-            Some(record) => records.push(record),
-            None => tracing::warn!("skipped a damaged record of {}", path.display()),
+    let parse_line = |line: Vec<u8>| match decode_record(&line) {
+        Some(Record::FormatVersion(version)) if version != FORMAT_VERSION => {
+            let cause = format!("spool has format version {version}, expected {FORMAT_VERSION}");
+            Err(io::Error::other(cause))
         }
-    }
-    Ok(records)
+        None if !line.is_empty() => {
+            tracing::warn!("skipped a damaged record of {}", path.display());
+            Ok(None)
+        }
+        record => Ok(record),
+    };
+    let lines = file.into_iter().flat_map(|file| BufReader::new(file).split(b'\n'));
+    let mut result = Ok(());
+    let records =
+        lines.map_while(|line| line.and_then(parse_line).map_err(|error| result = Err(error)).ok());
+    let output = consume(&mut records.flatten());
+    result.map(|()| output)
 }
 
 /// Appends encoded `records` to the existing file durably.
@@ -80,12 +87,15 @@ pub fn append_records(path: &Path, records: &str) -> io::Result<()> {
     file.sync_data()
 }
 
-/// Replaces or creates the file durably, with the encoded `records`.
-pub fn replace_records(path: &Path, records: &str) -> io::Result<()> {
+/// Replaces or creates the file durably, with `records`.
+pub fn replace_records(path: &Path, records: &[Record]) -> io::Result<()> {
     let new_path = path.with_extension("new");
-    let mut file =
+    let file =
         File::options().create(true).write(true).truncate(true).mode(0o600).open(&new_path)?;
-    if let Err(error) = file.write_all(records.as_bytes()).and_then(|()| file.sync_all()) {
+    let mut writer = BufWriter::new(&file);
+    let result =
+        records.iter().try_for_each(|record| writer.write_all(encode_record(record).as_bytes()));
+    if let Err(error) = result.and_then(|()| writer.flush()).and_then(|()| file.sync_all()) {
         fs::remove_file(new_path)?;
         return Err(error);
     }
@@ -102,8 +112,9 @@ mod tests {
     fn reencode_file(contents: &str) -> io::Result<String> {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("spool");
-        replace_records(&path, contents).unwrap();
-        Ok(read_records(&path)?.iter().map(encode_record).collect())
+        fs::write(&path, contents).unwrap();
+        replace_records(&path, &read_records(&path, |records| Vec::from_iter(records))?)?;
+        fs::read_to_string(path)
     }
 
     #[test]

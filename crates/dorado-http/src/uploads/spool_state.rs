@@ -87,10 +87,10 @@ impl RetryKey {
     }
 }
 
-/// Encoded records that bring the file up to date.
+/// The records that bring the file up to date. Those of a whole file are encoded only as they are written.
 pub enum FileUpdate {
     Append(String),
-    Replace(String),
+    Replace(Vec<Record>),
 }
 
 #[derive(Default)]
@@ -105,7 +105,7 @@ pub struct SpoolState {
     previous_file_end_id: u64,
     reserved_bytes: usize,
     max_reserved_bytes: usize,
-    /// The length of the file with `unwritten_records`.
+    /// An upper bound of the length of the file with `unwritten_records`.
     file_bytes: usize,
     /// `None` if the file has to be replaced.
     unwritten_records: Option<String>,
@@ -113,7 +113,7 @@ pub struct SpoolState {
 
 impl SpoolState {
     /// Restores the state from `records`. The file and its replacement stay within `max_disk_bytes`.
-    pub fn new(records: Vec<Record>, max_disk_bytes: usize) -> SpoolState {
+    pub fn new(records: impl IntoIterator<Item = Record>, max_disk_bytes: usize) -> SpoolState {
         let mut state = SpoolState { max_reserved_bytes: max_disk_bytes / 3, ..Default::default() };
         records.into_iter().for_each(|record| state.apply_record(record));
         for entry in state.entries.values_mut() {
@@ -245,13 +245,12 @@ impl SpoolState {
         if let Some(records) = self.unwritten_records.replace(String::new()) {
             return (!records.is_empty()).then_some(FileUpdate::Append(records));
         }
-        let mut contents = encode_record(&Record::FormatVersion(FORMAT_VERSION));
+        let header = Record::FormatVersion(FORMAT_VERSION);
+        self.file_bytes = encode_record(&header).len() + self.reserved_bytes;
         let records = self.entries.values().flat_map(|entry| {
             entry.list_records(self.ids.get(&RetryKey::new(&entry.upload)) == Some(&entry.id))
         });
-        contents.extend(records.map(|record| encode_record(&record)));
-        self.file_bytes = contents.len();
-        Some(FileUpdate::Replace(contents))
+        Some(FileUpdate::Replace([header].into_iter().chain(records).collect()))
     }
 
     pub fn contains_entry(&self, id: u64) -> bool {
@@ -304,12 +303,7 @@ mod tests {
             add_upload(state, 0, true, "a");
             let id = add_upload(state, 10, true, &later_value);
             state.apply_record(Record::Removed { id });
-            let Some(FileUpdate::Replace(contents)) = state.take_update() else {
-                panic!("no file")
-            };
-            let file = tempfile::NamedTempFile::new().unwrap();
-            std::fs::write(&file, contents).unwrap();
-            let records = super::super::spool_file::read_records(file.path()).unwrap();
+            let Some(FileUpdate::Replace(records)) = state.take_update() else { panic!("no file") };
             assert_ne!(add_upload(&mut SpoolState::new(records, 6000), 20, true, "a"), 0);
             assert_ne!(add_upload(state, 20, true, "a"), 0);
         }
@@ -353,6 +347,7 @@ mod tests {
             match state.take_update() {
                 Some(FileUpdate::Append(records)) => file_bytes += records.len(),
                 Some(FileUpdate::Replace(records)) => {
+                    let records = String::from_iter(records.iter().map(encode_record));
                     assert!(file_bytes + records.len() <= MAX_DISK_BYTES);
                     file_bytes = records.len();
                 }

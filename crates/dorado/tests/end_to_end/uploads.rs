@@ -362,3 +362,34 @@ async fn service_keeps_the_upload_address_and_the_doctor_misses_a_listener() {
     sandbox.run_dorado("login remove 8812").await.assert_success();
     assert_eq!(run_peer("").await, (false, false));
 }
+
+#[tokio::test]
+async fn peer_keeps_no_copy_of_its_spool_file_in_memory() {
+    const FILE_BYTES: usize = 100 << 20;
+    let sandbox = Sandbox::new();
+    let spool_path = sandbox.get_path("peer-0/uploads.spool");
+    let (process, _) = sandbox.start_node(0, "--uploads 127.0.0.1:0").await;
+    let password = sandbox.run_dorado("login add 8812").await.assert_success();
+    let send_spooled_upload = |fields: &str| {
+        let address = PeerFile::read(&sandbox.get_path("peer-0")).unwrap().uploads.unwrap();
+        send_upload(address, &format!("ID=8812&PASSWORD={}&realtime=1&{fields}", password.trim()));
+    };
+    send_spooled_upload(&format!("note={}", "x".repeat(10_000)));
+    wait_until("the upload is spooled", async || {
+        ensure!(count_spooled_uploads(&spool_path)? == 1);
+        Ok(())
+    })
+    .await;
+    drop(process);
+    let records = std::fs::read(&spool_path).unwrap();
+    std::fs::write(&spool_path, records.repeat(FILE_BYTES / records.len())).unwrap();
+
+    let (process, client) = sandbox.start_node(0, "--uploads 127.0.0.1:0").await;
+    // Both requests end only after a read of the file.
+    client.start_leave().await.unwrap_err();
+    send_spooled_upload("UV=1");
+    let status = std::fs::read_to_string(format!("/proc/{}/status", process.get_pid())).unwrap();
+    let mut words = status.split_whitespace().skip_while(|word| *word != "VmHWM:");
+    let peak_bytes = words.nth(1).unwrap().parse::<usize>().unwrap() << 10;
+    assert!(peak_bytes < FILE_BYTES, "{peak_bytes}");
+}
