@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use crate::{DecodeError, Field, Label, Number, Reading, Value, limits::check_size};
+use crate::{DecodeError, Field, Label, Number, Reading, Value, limits::RowLimits};
 
 const OPENING: &str = r#"{"$v":1"#;
 const MIN_MATCHED_BYTES_PER_LABEL: usize = 4;
@@ -11,24 +11,30 @@ const MIN_MATCHED_BYTES_PER_LABEL: usize = 4;
 /// fully parsed one is matched against those, which are already checked and sorted.
 #[derive(Default)]
 pub struct Decoder<'a> {
+    limits: RowLimits,
     labels: Vec<&'a str>,
 }
 
 impl<'a> Decoder<'a> {
+    /// Returns a decoder of rows with `limits`. The default has those of readings.
+    pub fn new(limits: RowLimits) -> Decoder<'a> {
+        Decoder { limits, labels: Vec::new() }
+    }
+
     /// Parses the stored form. If it was matched, also returns its text for
     /// [`Reading::append_json_members`].
     pub fn decode_reading(
         &mut self,
         stored: &'a [u8],
     ) -> Result<(Reading<'a>, Option<&'a str>), DecodeError> {
-        check_size(stored.len(), 0)?;
+        self.limits.check_size(stored.len(), 0)?;
         let members = str::from_utf8(stored)
             .ok()
             .and_then(|text| text.strip_prefix(OPENING)?.strip_suffix('}'));
         if let Some(fields) = members.and_then(|members| self.match_fields(members)) {
             return Ok((Reading { fields }, members));
         }
-        let reading = Reading::decode(stored)?;
+        let reading = Reading::decode_within(stored, self.limits)?;
         // A label is borrowed only if it has no escapes.
         let labels = reading.fields.iter().filter_map(|field| match field.label.0 {
             Cow::Borrowed(label) => Some(label),

@@ -14,7 +14,7 @@ use serde_json::value::RawValue;
 use crate::{
     Label, Number, Value,
     label::is_reserved_name,
-    limits::{ExceededLimit, MAX_FIELD_COUNT, check_size},
+    limits::{ExceededLimit, RowLimits},
 };
 
 const VERSION_NAME: &str = "$v";
@@ -119,18 +119,23 @@ impl<'a> Reading<'a> {
     /// Parses the stored form. Other writers may add whitespace and nulls, and use any member order.
     /// A value beyond the [limits](crate::limits) is not parsed.
     pub fn decode(stored: &'a [u8]) -> Result<Reading<'a>, DecodeError> {
-        check_size(stored.len(), 0)?;
+        Reading::decode_within(stored, RowLimits::READINGS)
+    }
+
+    /// Does the same for a row with other `limits`.
+    pub fn decode_within(stored: &'a [u8], limits: RowLimits) -> Result<Reading<'a>, DecodeError> {
+        limits.check_size(stored.len(), 0)?;
         if let Some(version) = find_leading_version(stored).filter(|version| *version != VERSION) {
             return Err(DecodeError::UnknownVersion(version.into()));
         }
         let text = str::from_utf8(stored).map_err(|_| DecodeError::NotReading)?;
         let mut deserializer = serde_json::Deserializer::from_str(text);
         let mut fields = Vec::with_capacity(16);
-        let result = deserializer.deserialize_map(ReadingVisitor(&mut fields));
-        check_size(stored.len(), fields.len())?;
+        let result = deserializer.deserialize_map(ReadingVisitor(&mut fields, limits));
+        limits.check_size(stored.len(), fields.len())?;
         result.and_then(|()| deserializer.end()).map_err(|_| DecodeError::NotReading)?;
         let reading = Reading::new(fields).map_err(|_| DecodeError::NotReading)?;
-        reading.check_limits(stored.len())?;
+        limits.check_row(&reading, stored.len())?;
         Ok(reading)
     }
 }
@@ -153,7 +158,7 @@ fn append_json_string(output: &mut Vec<u8>, text: &str) {
 struct JsonString<'a>(#[serde(borrow)] Cow<'a, str>);
 
 /// Appends the fields, and stops at the first one beyond the limit.
-struct ReadingVisitor<'a, 'b>(&'b mut Vec<Field<'a>>);
+struct ReadingVisitor<'a, 'b>(&'b mut Vec<Field<'a>>, RowLimits);
 
 impl<'a> Visitor<'a> for ReadingVisitor<'a, '_> {
     type Value = ();
@@ -183,9 +188,7 @@ impl<'a> Visitor<'a> for ReadingVisitor<'a, '_> {
                 return Err(Error::custom("reserved name"));
             }
             self.0.push(Field { label, value });
-            if self.0.len() > MAX_FIELD_COUNT {
-                return Err(Error::custom("too many fields"));
-            }
+            self.1.check_size(0, self.0.len()).map_err(Error::custom)?;
         }
         if !has_version {
             return Err(Error::missing_field(VERSION_NAME));

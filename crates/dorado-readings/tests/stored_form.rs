@@ -135,11 +135,14 @@ fn both_decoders_accept_a_reading_at_each_limit_and_none_beyond() {
         let fields = (0..MAX_FIELD_COUNT + excess).map(|index| format!(r#","{index:04}":1"#));
         let text = "x".repeat(MAX_READING_BYTES + excess - r#"{"$v":1,"a":""}"#.len());
         for (members, limit) in [
-            (fields.collect(), ExceededLimit::Fields),
-            (format!(r#","a":"{text}""#), ExceededLimit::Bytes(MAX_READING_BYTES + 1)),
+            (fields.collect(), ExceededLimit::Fields(MAX_FIELD_COUNT)),
+            (
+                format!(r#","a":"{text}""#),
+                ExceededLimit::Bytes(MAX_READING_BYTES + 1, MAX_READING_BYTES),
+            ),
             (
                 format!(r#","{}":1"#, "a".repeat(MAX_LABEL_BYTES + excess)),
-                ExceededLimit::LabelBytes(MAX_LABEL_BYTES + 1),
+                ExceededLimit::LabelBytes(MAX_LABEL_BYTES + 1, MAX_LABEL_BYTES),
             ),
         ] {
             let stored = encode_members(members);

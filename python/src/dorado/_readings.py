@@ -22,7 +22,7 @@ TableType = TypeVar("TableType")
 
 # The schema metadata from which pandas restores `DataFrame.attrs`, also in a Parquet file.
 _ATTRIBUTES_KEY = b"PANDAS_ATTRS"
-_MAX_COLUMN_COUNT = 4096
+_MAX_COLUMN_COUNT = 8192
 # The types of a field's values, and the prefix that the column of each has unless it is the first.
 _FIELD_TYPES: list[tuple[pa.DataType, str]] = [
     (pa.float64(), ""),

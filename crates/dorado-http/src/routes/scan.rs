@@ -17,6 +17,7 @@ use dorado_client::{
 use dorado_core::{Direction, Key, KeyInterval, Version};
 use dorado_net::{CriticalPath, WaitPhase};
 use dorado_node::{Node, Record, ScanEvent, ScanRequest, attach_guard};
+use dorado_readings::limits::RowLimits;
 use futures::{Stream, StreamExt, stream};
 use hex_simd::{AsOut, AsciiCase};
 
@@ -82,9 +83,10 @@ pub async fn handle_scan(node: Node, request: ApiRequest) -> ApiResult {
     // The headers wait for the first event, so that a short scan is one socket write.
     let events = stream::iter(events.next().await).chain(events);
     let (media_type, chunks) = match ColumnFormat::from_headers(&request.head.headers) {
-        Some(columns) => {
-            (columns.get_media_type(), columns.encode_events(events, keys_only).left_stream())
-        }
+        Some(columns) => (
+            columns.get_media_type(),
+            columns.encode_events(events, keys_only, RowLimits::READINGS).left_stream(),
+        ),
         None => {
             // Generated clients know no media type for JSON lines.
             let is_plain = request

@@ -92,11 +92,31 @@ async fn station_with_ever_new_fields_leaves_columns_for_others() {
     assert_eq!(String::from_utf8_lossy(&frames).matches(r#"{"name":"f0"#).count(), 2000);
 
     let rows = fetch_rows(client, "aggregate=max&every=day").await;
-    let row: Value = serde_json::from_str(rows[0]["$text"].as_str().unwrap()).unwrap();
+    let row = &rows[0];
     assert_eq!(
         (&row["f002047_max"], &row["omitted_value_count"]),
         (&json!(1), &json!(6000 - 2048))
     );
+}
+
+#[tokio::test]
+async fn statistics_of_a_valid_reading_have_their_own_limits() {
+    let cluster = start_with_ordinary_station().await;
+    let client = &cluster.get_client(0);
+    let label = "x".repeat(512);
+    write_readings(client, "a", 1, vec![encode_fields(0..1364)]).await;
+    write_readings(client, "b", 1, vec![format!(r#"{{"$v":1,"{label}":2}}"#)]).await;
+    write_readings(client, "c", 1, vec![encode_fields(0..2048)]).await;
+    let query = "aggregate=mean&aggregate=min&aggregate=max&every=day";
+    let rows = fetch_rows(client, query).await;
+    assert_eq!(rows[1][format!("{label}_mean")], 2);
+    assert_eq!(rows[2]["f002047_min"], 1);
+    for media_type in ["text/csv", "application/x-dorado-reading-columns-v1"] {
+        let (request_line, header) = (format!("{TARGET}&{query}"), format!("Accept: {media_type}"));
+        let body = send_request_with_headers(client, &request_line, &[&header], "").await.body;
+        let text = String::from_utf8_lossy(&body);
+        assert!(text.contains("tempf_mean") && !text.contains("$text"), "{media_type}");
+    }
 }
 
 #[tokio::test]

@@ -5,7 +5,11 @@ use std::{collections::BTreeMap, ops::Range, str::FromStr};
 use jiff::{SignedDuration, Timestamp, civil::Date, tz::TimeZone};
 
 use super::{UnknownChoice, accumulator::Accumulator, parse_choice};
-use crate::{Field, Label, Reading, Value, key::MIN_TIME, limits::MAX_FIELD_COUNT};
+use crate::{
+    Field, Label, Reading, Value,
+    key::MIN_TIME,
+    limits::{MAX_FIELD_COUNT, MAX_READING_BYTES},
+};
 
 const HOUR: SignedDuration = SignedDuration::from_hours(1);
 /// The memory of a finished row besides its stored form.
@@ -97,8 +101,10 @@ pub struct Aggregator {
     aggregation: Aggregation,
     bucket: Range<Timestamp>,
     reading_count: u32,
-    /// By label, for the first [`MAX_FIELD_COUNT`] numeric fields of the bucket.
+    /// By label, for as many of the bucket's numeric fields as one reading can have.
     accumulators: BTreeMap<String, Accumulator>,
+    /// The length of those labels in JSON.
+    label_bytes: usize,
     /// The numbers of its other fields.
     omitted_value_count: u32,
     rows: Vec<(Range<Timestamp>, Vec<u8>)>,
@@ -111,13 +117,14 @@ impl Aggregator {
         aggregation.statistics.sort();
         aggregation.statistics.dedup();
         let bucket = Timestamp::MIN..Timestamp::MIN;
-        let (reading_count, accumulators, omitted_value_count, rows, row_bytes) =
+        let (reading_count, accumulators, label_bytes, omitted_value_count, rows, row_bytes) =
             Default::default();
         Aggregator {
             aggregation,
             bucket,
             reading_count,
             accumulators,
+            label_bytes,
             omitted_value_count,
             rows,
             row_bytes,
@@ -138,7 +145,10 @@ impl Aggregator {
             let Value::Number(number) = value else { continue };
             if let Some(accumulator) = self.accumulators.get_mut(label.as_str()) {
                 accumulator.add_number(number.to_f64());
-            } else if self.accumulators.len() < MAX_FIELD_COUNT {
+            } else if self.accumulators.len() < MAX_FIELD_COUNT
+                && self.label_bytes < MAX_READING_BYTES
+            {
+                self.label_bytes += serde_json::Value::from(label.as_str()).to_string().len();
                 let mut accumulator = Accumulator::new(label);
                 accumulator.add_number(number.to_f64());
                 self.accumulators.insert(label.to_string(), accumulator);
@@ -158,6 +168,7 @@ impl Aggregator {
         if reading_count == 0 {
             return;
         }
+        self.label_bytes = 0;
         let mut numbers = vec![(Label::new("reading_count", ""), f64::from(reading_count))];
         if let count @ 1.. = std::mem::take(&mut self.omitted_value_count) {
             numbers.push((Label::new("omitted_value_count", ""), f64::from(count)));

@@ -45,9 +45,9 @@ impl BlockWriter for ArrowWriter {
         ArrowWriter { spool, schema: SchemaBuilder::default(), batches: Vec::new() }
     }
 
-    fn encode_block<'a>(mut rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<Batch> {
+    fn encode_block<'a>(rows: impl Iterator<Item = Row<'a>>) -> anyhow::Result<Batch> {
         let mut block = BlockBuilder::new();
-        rows.try_for_each(|row| block.add_row(&row))?;
+        rows.for_each(|row| block.add_row(&row));
         let row_count = block.row_count;
         let (fields, columns) = block.finish();
         let arrays = columns.into_iter().map(|column| encode_array(column, row_count)).collect();
@@ -55,7 +55,7 @@ impl BlockWriter for ArrowWriter {
     }
 
     fn add_block(&mut self, mut batch: Batch, _: &mut dyn Write) -> anyhow::Result<()> {
-        self.schema.add_fields(&batch.fields)?;
+        self.schema.add_fields(&batch.fields);
         for array in &mut batch.arrays {
             let bytes = std::mem::take(&mut array.bytes);
             self.spool.append_bytes(&bytes)?;

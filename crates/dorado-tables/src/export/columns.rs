@@ -1,10 +1,6 @@
 //! The columns of a block or of a table.
 
-use anyhow::ensure;
-use dorado_readings::{
-    Label,
-    limits::{MAX_COLUMN_COUNT, TooManyColumns},
-};
+use dorado_readings::Label;
 
 /// A value for each label, sorted by label.
 pub struct Columns<T> {
@@ -27,17 +23,16 @@ impl<T> Columns<T> {
         label: &Label,
         cursor: &mut usize,
         create: impl FnOnce() -> T,
-    ) -> anyhow::Result<&mut T> {
+    ) -> &mut T {
         let index = match self.entries.get(*cursor) {
             Some((expected, _)) if expected == label => Ok(*cursor),
             _ => self.entries.binary_search_by(|(other, _)| other.as_str().cmp(label.as_str())),
         };
         if let Err(index) = index {
-            ensure!(self.entries.len() < MAX_COLUMN_COUNT, TooManyColumns);
             self.entries.insert(index, (label.clone().into_owned(), create()));
         }
         let (Ok(index) | Err(index)) = index;
         *cursor = index + 1;
-        Ok(&mut self.entries[index].1)
+        &mut self.entries[index].1
     }
 }

@@ -3,14 +3,19 @@
 use std::io::Write;
 
 use bytes::Bytes;
-use dorado_readings::Decoder;
+use dorado_readings::{Decoder, limits::RowLimits};
 
 use super::{BlockWriter, Resources, Row};
 use crate::spelling::needs_literal_mark;
 
 /// Appends `prefix` and a JSON object for each of `records`, which are keys and values.
-pub fn append_json_rows(text: &mut Vec<u8>, prefix: &[u8], records: &[(String, Bytes)]) {
-    let (mut decoder, mut other_values) = (Decoder::default(), Default::default());
+pub fn append_json_rows(
+    text: &mut Vec<u8>,
+    prefix: &[u8],
+    records: &[(String, Bytes)],
+    limits: RowLimits,
+) {
+    let (mut decoder, mut other_values) = (Decoder::new(limits), Default::default());
     for (key, value) in records {
         text.extend_from_slice(prefix);
         append_row(text, Row::decode(key, value, &mut decoder, &mut other_values, true));

@@ -18,10 +18,11 @@ mod workers;
 
 use std::io::Write;
 
+use anyhow::ensure;
 use bytes::Bytes;
 use dorado_readings::{
     Decoder, Field, Value, decode_reading_key,
-    limits::{ColumnQuota, TooManyColumns},
+    limits::{ColumnQuota, RowLimits, TooManyColumns},
 };
 
 use self::{
@@ -88,68 +89,81 @@ pub fn create_exporter<'a>(
     format: ExportFormat,
     output: &'a mut (dyn Write + Send),
 ) -> Box<dyn Exporter + 'a> {
-    create_limited_exporter(format, Resources::Unlimited, output)
+    create_limited_exporter(format, RowLimits::READINGS, Resources::Unlimited, output)
 }
 
-/// Starts an export that uses only `resources`.
+/// Starts an export of rows with `limits`, which uses only `resources`.
 pub fn create_limited_exporter<'a>(
     format: ExportFormat,
+    limits: RowLimits,
     resources: Resources,
     output: &'a mut (dyn Write + Send),
 ) -> Box<dyn Exporter + 'a> {
     match format {
-        ExportFormat::Table => Pipeline::<TextWriter<Aligned>>::start(resources, output),
-        ExportFormat::JsonLines => Pipeline::<JsonLinesWriter>::start(resources, output),
-        ExportFormat::Csv => Pipeline::<TextWriter<Csv>>::start(resources, output),
-        ExportFormat::Arrow => Pipeline::<ArrowWriter>::start(resources, output),
-        ExportFormat::Parquet => Pipeline::<ParquetWriter>::start(resources, output),
+        ExportFormat::Table => Pipeline::<TextWriter<Aligned>>::start(limits, resources, output),
+        ExportFormat::JsonLines => Pipeline::<JsonLinesWriter>::start(limits, resources, output),
+        ExportFormat::Csv => Pipeline::<TextWriter<Csv>>::start(limits, resources, output),
+        ExportFormat::Arrow => Pipeline::<ArrowWriter>::start(limits, resources, output),
+        ExportFormat::Parquet => Pipeline::<ParquetWriter>::start(limits, resources, output),
     }
 }
 
 /// Returns one line of JSON for each of `records`, which are keys and values.
 pub fn encode_json_lines(records: &[(String, Bytes)]) -> Vec<u8> {
-    encode_records::<JsonLinesWriter>(records, &[]).expect("a row serializes into a Vec").block
+    encode_records::<JsonLinesWriter>(records, RowLimits::READINGS, &[])
+        .expect("a row serializes into a Vec")
+        .block
 }
 
 struct EncodedBlock<B> {
     block: B,
     other_values: OtherValues,
-    /// One field of each column of its readings.
-    samples: Columns<[Option<Value<'static>>; 3]>,
+    samples: Samples,
 }
 
 /// The records whose indexes are in the sorted `refused_indexes` get no columns.
 fn encode_records<W: BlockWriter>(
     records: &[Record],
+    limits: RowLimits,
     refused_indexes: &[usize],
 ) -> anyhow::Result<EncodedBlock<W::Block>> {
-    let (mut decoder, mut other_values) = (Decoder::default(), OtherValues::default());
-    let (mut samples, mut error) = (Columns::default(), None);
+    let (mut decoder, mut other_values) = (Decoder::new(limits), OtherValues::default());
+    let (mut samples, mut error) = (Samples::default(), None);
     let rows = records.iter().enumerate().map_while(|(index, (key, value))| {
         let row = match refused_indexes.binary_search(&index) {
             Ok(_) => Row::from_stored(key, value, TooManyColumns, &mut other_values),
             Err(_) => Row::decode(key, value, &mut decoder, &mut other_values, W::KEEPS_DIGITS),
         };
-        error = W::HAS_COLUMNS.then(|| add_samples(&mut samples, &row).err()).flatten();
+        error = W::HAS_COLUMNS.then(|| samples.add_row(&row, limits).err()).flatten();
         error.is_none().then_some(row)
     });
     let block = W::encode_block(rows)?;
     error.map_or(Ok(EncodedBlock { block, other_values, samples }), Err)
 }
 
-fn add_samples(
-    samples: &mut Columns<[Option<Value<'static>>; 3]>,
-    row: &Row,
-) -> anyhow::Result<()> {
-    let mut cursor = 0;
-    for Field { label, value } in row.fields.get_fields() {
-        if !label.as_str().starts_with('$') {
-            let values = samples.get_or_insert(label, &mut cursor, Default::default)?;
-            values[ColumnType::from_value(value) as usize]
-                .get_or_insert_with(|| value.clone().into_owned());
+/// One field of each column of the readings of a block.
+#[derive(Default)]
+struct Samples {
+    values: Columns<[Option<Value<'static>>; 3]>,
+    column_count: usize,
+}
+
+impl Samples {
+    /// Fails beyond the columns of a whole table, which bounds the memory of the block.
+    fn add_row(&mut self, row: &Row, limits: RowLimits) -> anyhow::Result<()> {
+        let mut cursor = 0;
+        for Field { label, value } in row.fields.get_fields() {
+            if !label.as_str().starts_with('$') {
+                let values = self.values.get_or_insert(label, &mut cursor, Default::default);
+                values[ColumnType::from_value(value) as usize].get_or_insert_with(|| {
+                    self.column_count += 1;
+                    value.clone().into_owned()
+                });
+            }
         }
+        ensure!(self.column_count <= limits.column_count, TooManyColumns);
+        Ok(())
     }
-    Ok(())
 }
 
 /// The steps of one format.
@@ -184,23 +198,38 @@ struct Pipeline<'a, W: BlockWriter> {
     records: Vec<Record>,
     record_bytes: usize,
     workers: Workers<JobResult<W::Block>>,
+    limits: RowLimits,
     quota: ColumnQuota,
     other_values: OtherValues,
 }
 
 impl<'a, W: BlockWriter + 'a> Pipeline<'a, W> {
-    fn start(resources: Resources, output: &'a mut (dyn Write + Send)) -> Box<dyn Exporter + 'a> {
+    fn start(
+        limits: RowLimits,
+        resources: Resources,
+        output: &'a mut (dyn Write + Send),
+    ) -> Box<dyn Exporter + 'a> {
         let (writer, output) = (W::new(resources), resources.limit_writer(output));
         let workers = Workers::new(resources.get_thread_count());
-        let (records, record_bytes, quota, other_values) = Default::default();
-        Box::new(Pipeline { writer, output, records, record_bytes, workers, quota, other_values })
+        let quota = ColumnQuota::new(limits);
+        let (records, record_bytes, other_values) = Default::default();
+        Box::new(Pipeline {
+            writer,
+            output,
+            records,
+            record_bytes,
+            workers,
+            limits,
+            quota,
+            other_values,
+        })
     }
 
     fn submit_block(&mut self) -> anyhow::Result<()> {
-        let records = std::mem::take(&mut self.records);
+        let (records, limits) = (std::mem::take(&mut self.records), self.limits);
         self.record_bytes = 0;
         let oldest = self.workers.submit_job(move || {
-            let encoded = encode_records::<W>(&records, &[]);
+            let encoded = encode_records::<W>(&records, limits, &[]);
             (records, encoded)
         })?;
         oldest.map_or(Ok(()), |result| self.add_block(result))
@@ -211,7 +240,7 @@ impl<'a, W: BlockWriter + 'a> Pipeline<'a, W> {
             let refused_indexes = self.add_columns(&records);
             if !refused_indexes.is_empty() {
                 drop(encoded);
-                encoded = encode_records::<W>(&records, &refused_indexes);
+                encoded = encode_records::<W>(&records, self.limits, &refused_indexes);
             }
         }
         drop(records);
@@ -221,7 +250,7 @@ impl<'a, W: BlockWriter + 'a> Pipeline<'a, W> {
     }
 
     fn has_columns(&self, encoded: &EncodedBlock<W::Block>) -> bool {
-        encoded.samples.entries.iter().all(|(label, values)| {
+        encoded.samples.values.entries.iter().all(|(label, values)| {
             values.iter().flatten().all(|value| {
                 self.quota
                     .has_column(&Field { label: label.as_borrowed(), value: value.as_borrowed() })
@@ -231,7 +260,7 @@ impl<'a, W: BlockWriter + 'a> Pipeline<'a, W> {
 
     /// Returns the indexes of the readings for which the table has no room.
     fn add_columns(&mut self, records: &[Record]) -> Vec<usize> {
-        let mut decoder = Decoder::default();
+        let mut decoder = Decoder::new(self.limits);
         let mut refused_indexes = Vec::new();
         for (index, (key, value)) in records.iter().enumerate() {
             if let Some((station, _)) = decode_reading_key(key)

@@ -142,7 +142,7 @@ impl<S: TextStyle> BlockWriter for TextWriter<S> {
         for row in &rows {
             let mut cursor = 0;
             for field in row.fields.get_fields() {
-                widths.fields.get_or_insert(&field.label, &mut cursor, || 0)?;
+                widths.fields.get_or_insert(&field.label, &mut cursor, || 0);
             }
         }
         let mut text = Vec::with_capacity(Self::BLOCK_ROW_COUNT * 128);
@@ -191,7 +191,7 @@ impl<S: TextStyle> BlockWriter for TextWriter<S> {
         self.widths.key = [0, 1].map(|index| self.widths.key[index].max(widths.key[index]));
         let (mut cursor, mut labels) = (0, Vec::new());
         for (label, width) in widths.fields.entries {
-            let maximum = self.widths.fields.get_or_insert(&label, &mut cursor, || 0)?;
+            let maximum = self.widths.fields.get_or_insert(&label, &mut cursor, || 0);
             *maximum = width.max(*maximum);
             labels.push(label.to_string());
         }

@@ -98,7 +98,7 @@ impl BlockBuilder {
         BlockBuilder { row_count: 0, stations, times, columns: Columns::default() }
     }
 
-    pub fn add_row(&mut self, row: &Row) -> anyhow::Result<()> {
+    pub fn add_row(&mut self, row: &Row) {
         if let Some(key) = row.key {
             self.stations.add_value(self.row_count, &Value::Text(key.station.into()));
             self.times.add_time(self.row_count, key.time);
@@ -106,14 +106,12 @@ impl BlockBuilder {
         let mut cursor = 0;
         for field in row.fields.get_fields() {
             let column_type = ColumnType::from_value(&field.value);
-            let builders =
-                self.columns.get_or_insert(&field.label, &mut cursor, Default::default)?;
+            let builders = self.columns.get_or_insert(&field.label, &mut cursor, Default::default);
             builders[column_type as usize]
                 .get_or_insert_with(|| ColumnBuilder::new(column_type))
                 .add_value(self.row_count, &field.value);
         }
         self.row_count += 1;
-        Ok(())
     }
 
     /// Returns the sorted fields, and the columns of the station, the time and those fields.
@@ -136,12 +134,11 @@ impl BlockBuilder {
 pub struct SchemaBuilder(Columns<[bool; 3]>);
 
 impl SchemaBuilder {
-    pub fn add_fields(&mut self, fields: &[TypedField]) -> anyhow::Result<()> {
+    pub fn add_fields(&mut self, fields: &[TypedField]) {
         let mut cursor = 0;
         for (label, type_index) in fields {
-            self.0.get_or_insert(label, &mut cursor, Default::default)?[*type_index] = true;
+            self.0.get_or_insert(label, &mut cursor, Default::default)[*type_index] = true;
         }
-        Ok(())
     }
 
     pub fn finish(self) -> Schema {

@@ -151,7 +151,7 @@ fn readings_without_room_for_columns_are_exported_and_restored() {
 fn export_in_memory_fails_before_its_blocks_exceed_the_limit() {
     let mut output = Vec::new();
     let resources = Resources::InMemory { max_bytes: 1 << 20 };
-    let mut exporter = create_limited_exporter(Arrow, resources, &mut output);
+    let mut exporter = create_limited_exporter(Arrow, Default::default(), resources, &mut output);
     let result = (0..1024).try_for_each(|second| {
         let record = create_wide_record("a", second, 0..if second == 0 { 2000 } else { 1 });
         let (key, value) = record.split_once(' ').unwrap();

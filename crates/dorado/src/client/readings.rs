@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use dorado_client::{Client, ReadingsQuery, Timestamp};
-use dorado_readings::time::parse_time_zone;
+use dorado_readings::{limits::RowLimits, time::parse_time_zone};
 
 use super::{
     bounds::{PeriodFlags, parse_station},
@@ -82,5 +82,6 @@ pub async fn run_readings(arguments: ReadingsArguments) -> anyhow::Result<ExitCo
     let start_scan = async |client: Client| {
         SelectedScan::from_response(retry_while_overloaded(|| client.query_readings(&query)).await)
     };
-    export_records(&arguments.output, Format::Table, false, start_scan).await
+    let limits = RowLimits::for_question(!query.statistics.is_empty());
+    export_records(&arguments.output, Format::Table, false, limits, start_scan).await
 }

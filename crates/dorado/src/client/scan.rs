@@ -13,7 +13,8 @@ use dorado_client::{
     Timestamp,
     codec::{RecordView, StreamFormat},
 };
-use dorado_tables::export::{ExportFormat, OtherValues, create_exporter};
+use dorado_readings::limits::RowLimits;
+use dorado_tables::export::{ExportFormat, OtherValues, Resources, create_limited_exporter};
 
 use super::{
     Target,
@@ -120,7 +121,7 @@ pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<ExitCode> {
         ScanParameters { limit, reverse, keys_only, ..arguments.bounds.create_parameters(now)? };
     let selection = Selection::new(&arguments.bounds, parameters, now)?;
     let start_scan = async |client| selection.start_scan(client).await;
-    export_records(&arguments.output, Format::Raw, keys_only, start_scan).await
+    export_records(&arguments.output, Format::Raw, keys_only, RowLimits::READINGS, start_scan).await
 }
 
 /// Writes the records of `start_scan` to the output that `arguments` select.
@@ -128,6 +129,7 @@ pub async fn export_records(
     arguments: &OutputFlags,
     default_format: Format,
     keys_only: bool,
+    limits: RowLimits,
     start_scan: impl AsyncFnOnce(Client) -> Result<SelectedScan, ClientError>,
 ) -> anyhow::Result<ExitCode> {
     let format = arguments.select_format(default_format, keys_only)?;
@@ -135,7 +137,7 @@ pub async fn export_records(
     let is_stream = output.is_stream();
     let export = async {
         let scan = start_scan(arguments.target.connect().await?).await?;
-        export_scan(scan, arguments, format, keys_only, output).await
+        export_scan(scan, arguments, format, keys_only, limits, output).await
     };
     match is_stream {
         true => export.await,
@@ -157,11 +159,14 @@ async fn export_scan(
     arguments: &OutputFlags,
     format: Option<ExportFormat>,
     keys_only: bool,
+    limits: RowLimits,
     mut output: Output,
 ) -> anyhow::Result<ExitCode> {
     let outcome = match format {
         None => write_raw_lines(scan, keys_only, &mut output).await,
-        Some(format) => write_table(scan, format, arguments.allow_incomplete, &mut output).await,
+        Some(format) => {
+            write_table(scan, format, limits, arguments.allow_incomplete, &mut output).await
+        }
     };
     let outcome = match outcome {
         Ok(outcome) => outcome,
@@ -257,11 +262,13 @@ async fn write_raw_lines(
 async fn write_table(
     scan: SelectedScan,
     format: ExportFormat,
+    limits: RowLimits,
     allows_incomplete: bool,
     output: &mut Output,
 ) -> anyhow::Result<Outcome> {
     let is_stream = output.is_stream();
-    let mut exporter = create_exporter(format, &mut output.writer);
+    let mut exporter =
+        create_limited_exporter(format, limits, Resources::Unlimited, &mut output.writer);
     let outcome =
         visit_records(scan, |record| exporter.add_record(record.key, record.value)).await?;
     let last_line = match format {

@@ -10,6 +10,7 @@ use axum::{
 use bytes::Bytes;
 use dorado_client::codec::StreamFormat;
 use dorado_node::{MemoryAccount, MemoryCharge, Record, ScanEvent, attach_guard};
+use dorado_readings::limits::RowLimits;
 use dorado_tables::export::{ExportFormat, append_json_rows};
 use flate2::{Compression, write::GzEncoder};
 use futures::{
@@ -111,6 +112,7 @@ pub async fn create_response(
     account: &Arc<MemoryAccount>,
     format: Format,
     keys_only: bool,
+    limits: RowLimits,
     events: BoxStream<'static, ScanEvent>,
 ) -> ApiResult {
     let is_compressed = is_accepted(headers, header::ACCEPT_ENCODING, "gzip");
@@ -127,15 +129,17 @@ pub async fn create_response(
         Body::from_stream(chunks.map(Ok::<_, Infallible>))
     };
     let body = match format {
-        Format::Json => stream_chunks(encode_json(events, keys_only)),
+        Format::Json => stream_chunks(encode_json(events, keys_only, limits)),
         Format::Table { table, allows_losses } => {
             let rows = collect_rows(events, account, keys_only, allows_losses).await?;
-            encode_table(rows, account, table.export_format, is_compressed).await?.into()
+            encode_table(rows, account, table.export_format, limits, is_compressed).await?.into()
         }
         Format::Frames => {
             stream_chunks(encode_events(events, StreamFormat::Frames, keys_only).boxed())
         }
-        Format::Columns(columns) => stream_chunks(columns.encode_events(events, keys_only).boxed()),
+        Format::Columns(columns) => {
+            stream_chunks(columns.encode_events(events, keys_only, limits).boxed())
+        }
     };
     let headers = [
         (header::CONTENT_TYPE, format.get_media_type()),
@@ -158,17 +162,18 @@ pub fn split_record(record: Record, keys_only: bool) -> (String, Bytes) {
 fn encode_json(
     events: BoxStream<'static, ScanEvent>,
     keys_only: bool,
+    limits: RowLimits,
 ) -> BoxStream<'static, Bytes> {
     let chunks = convert_stream(
         slice_events(events, JOB_BYTES),
-        (keys_only, false),
+        (keys_only, limits, false),
         SlicedEvent::get_byte_count,
-        |(keys_only, has_rows), event| match event {
+        |(keys_only, limits, has_rows), event| match event {
             SlicedEvent::Records(RecordSlice { records, byte_count, guard }) => {
                 let rows: Vec<_> =
                     records.into_iter().map(|row| split_record(row, *keys_only)).collect();
                 let mut chunk = Vec::with_capacity(byte_count);
-                append_json_rows(&mut chunk, b",\n", &rows);
+                append_json_rows(&mut chunk, b",\n", &rows, *limits);
                 let comma_bytes = usize::from(!std::mem::replace(has_rows, true));
                 attach_guard(Bytes::from(chunk).slice(comma_bytes..), guard)
             }

@@ -10,9 +10,13 @@ mod stations;
 mod table;
 
 use dorado_node::Node;
+use dorado_readings::limits::RowLimits;
 use futures::{StreamExt, stream};
 
-use self::{parameters::parse_question, stations::answer_question};
+use self::{
+    parameters::{Rows, parse_question},
+    stations::answer_question,
+};
 use crate::{
     openapi::ReadingsBody,
     request::{ApiRequest, ApiResult},
@@ -57,9 +61,11 @@ pub async fn handle_readings(node: Node, request: ApiRequest) -> ApiResult {
     let question = parse_question(&request)?;
     let format = formats::select_format(&request)?;
     let keys_only = question.keys_only;
+    let limits = RowLimits::for_question(matches!(question.rows, Rows::Statistics(_)));
     let account = request.body.get_account().clone();
     let mut events = answer_question(node, account.clone(), question).await.boxed();
     // The headers wait for the first event, so that a request that finds no memory gets a 503.
     let events = stream::iter(events.next().await).chain(events).boxed();
-    formats::create_response(&request.head.headers, &account, format, keys_only, events).await
+    formats::create_response(&request.head.headers, &account, format, keys_only, limits, events)
+        .await
 }

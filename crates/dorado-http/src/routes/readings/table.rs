@@ -7,6 +7,7 @@ use std::{io::Write, sync::Arc};
 
 use bytes::Bytes;
 use dorado_node::{MemoryAccount, MemoryCharge, ScanEvent, ScanSummary, attach_guard};
+use dorado_readings::limits::RowLimits;
 use dorado_tables::export::{ExportFormat, Resources, create_limited_exporter};
 use flate2::{Compression, write::GzEncoder};
 use futures::{StreamExt, stream::BoxStream};
@@ -28,6 +29,7 @@ pub async fn encode_table(
     (rows, row_charge): (Vec<Row>, MemoryCharge),
     account: &Arc<MemoryAccount>,
     format: ExportFormat,
+    limits: RowLimits,
     is_compressed: bool,
 ) -> Result<Bytes, ApiError> {
     let permit = acquire_table_permit().await;
@@ -37,10 +39,10 @@ pub async fn encode_table(
         let mut output = Vec::new();
         if is_compressed {
             let mut encoder = GzEncoder::new(&mut output, Compression::fast());
-            write_rows(rows, format, &mut encoder)?;
+            write_rows(rows, format, limits, &mut encoder)?;
             encoder.finish().expect("writing to a Vec succeeds");
         } else {
-            write_rows(rows, format, &mut output)?;
+            write_rows(rows, format, limits, &mut output)?;
         }
         output.shrink_to_fit();
         output_charge.shrink_to(output.len());
@@ -102,10 +104,11 @@ fn check_summary(summary: ScanSummary, allows_losses: bool) -> Result<(), ApiErr
 fn write_rows(
     rows: Vec<Row>,
     format: ExportFormat,
+    limits: RowLimits,
     output: &mut (dyn Write + Send),
 ) -> Result<(), ApiError> {
     let resources = Resources::InMemory { max_bytes: MAX_TABLE_BYTES };
-    let mut exporter = create_limited_exporter(format, resources, output);
+    let mut exporter = create_limited_exporter(format, limits, resources, output);
     (rows.into_iter().try_for_each(|(key, value)| exporter.add_record(key, value)))
         .and_then(|()| exporter.finish().map(drop))
         .map_err(|_| create_size_error())

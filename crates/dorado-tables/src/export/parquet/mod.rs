@@ -54,7 +54,7 @@ impl BlockWriter for ParquetWriter {
             let stored = row.stored.filter(|stored| row.fields.encode_canonically() != *stored);
             is_canonical &= stored.is_none();
             append_stored_form(&mut stored_forms, stored.unwrap_or_default());
-            block.add_row(&row)?;
+            block.add_row(&row);
         }
         let row_count = block.row_count;
         let (fields, columns) = block.finish();
@@ -69,7 +69,7 @@ impl BlockWriter for ParquetWriter {
     }
 
     fn add_block(&mut self, mut group: RowGroup, _: &mut dyn Write) -> anyhow::Result<()> {
-        self.schema.add_fields(&group.fields)?;
+        self.schema.add_fields(&group.fields);
         for chunk in &mut group.chunks {
             let bytes = std::mem::take(&mut chunk.bytes);
             self.spool.append_bytes(&bytes)?;

@@ -10,7 +10,7 @@ use axum::http::{HeaderMap, header};
 use bytes::Bytes;
 use dorado_client::codec::StreamFormat;
 use dorado_node::{Record, ScanEvent, attach_guard};
-use dorado_readings::limits::ColumnQuota;
+use dorado_readings::limits::{ColumnQuota, RowLimits};
 use futures::{Stream, StreamExt, stream};
 
 use self::block::{Block, Column, ColumnType};
@@ -50,10 +50,11 @@ impl ColumnFormat {
         self,
         events: impl Stream<Item = ScanEvent> + Send + 'static,
         keys_only: bool,
+        limits: RowLimits,
     ) -> impl Stream<Item = Bytes> + Send {
         // A client pays per block and column, and readings have more columns.
         let slice_bytes = if self == ColumnFormat::Records { JOB_BYTES } else { 2 * JOB_BYTES };
-        let encoder = Encoder { format: self, keys_only, quota: ColumnQuota::default() };
+        let encoder = Encoder { format: self, keys_only, limits, quota: ColumnQuota::new(limits) };
         let events = slice_events(events, slice_bytes).boxed();
         stream::unfold((events, encoder, None), async |(mut events, mut encoder, remainder)| {
             let event = match remainder {
@@ -71,6 +72,7 @@ impl ColumnFormat {
 struct Encoder {
     format: ColumnFormat,
     keys_only: bool,
+    limits: RowLimits,
     /// A client joins the blocks of a stream into one table.
     quota: ColumnQuota,
 }
@@ -89,7 +91,7 @@ impl Encoder {
         let (block, row_count) = match self.format {
             ColumnFormat::Records => (build_record_block(records, self.keys_only), records.len()),
             ColumnFormat::Readings => {
-                readings::build_block(records, self.keys_only, &mut self.quota)
+                readings::build_block(records, self.keys_only, self.limits, &mut self.quota)
             }
         };
         let frame = attach_guard(block.encode_frame(), slice.guard.clone());

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use dorado_node::Record;
 use dorado_readings::{
     Label, Reading, Value, decode_reading_key,
-    limits::{ColumnQuota, check_size},
+    limits::{ColumnQuota, RowLimits},
 };
 use dorado_tables::export::encode_other_value;
 
@@ -79,7 +79,7 @@ impl Fields {
                 rest = &text[length..];
             }
         }
-        rest == b"}" && check_size(stored.len(), cells.len()).is_ok()
+        rest == b"}"
     }
 
     fn add_reading(&mut self, row_index: usize, reading: &Reading) {
@@ -148,7 +148,12 @@ fn parse_simple_value(text: &[u8]) -> Option<(Cell<'_>, usize)> {
 }
 
 /// Returns a block of the first of `records`, and their number.
-pub fn build_block(records: &[Record], keys_only: bool, quota: &mut ColumnQuota) -> (Block, usize) {
+pub fn build_block(
+    records: &[Record],
+    keys_only: bool,
+    limits: RowLimits,
+    quota: &mut ColumnQuota,
+) -> (Block, usize) {
     let mut fields = Fields { expected_row_count: records.len(), ..Fields::default() };
     let mut stations = Column::new(ColumnType::String, records.len(), 0);
     let mut times = Column::new(ColumnType::Timestamp, records.len(), 0);
@@ -172,10 +177,13 @@ pub fn build_block(records: &[Record], keys_only: bool, quota: &mut ColumnQuota)
             let create = || Column::new(ColumnType::String, 0, 0);
             other_values.entry(name).or_insert_with(create).set_value(row_index, text);
         };
-        if reading_key.is_some() && fields.match_reading(value, &mut cells) {
+        if reading_key.is_some()
+            && fields.match_reading(value, &mut cells)
+            && limits.check_size(value.len(), cells.len()).is_ok()
+        {
             cells.iter().for_each(|&(index, cell)| fields.set_cell(index, row_index, cell));
         } else if let Some((station, _)) = reading_key
-            && let Ok(reading) = Reading::decode(value)
+            && let Ok(reading) = Reading::decode_within(value, limits)
             && quota.add_columns(station, &reading).is_ok()
         {
             fields.add_reading(row_index, &reading);
