@@ -128,7 +128,7 @@ MUTATIONS = {
         "predecessors.iter().any(|(_, region)| region.is_restored)",
         "false",
     ),
-    "overlook_copied_files": ("dorado-storage", "mark.is_copy(stamp, anchor)", "false"),
+    "overlook_copied_files": ("dorado-storage", "mark.is_copy(stamp, contents.len() > 2 * MARK_BYTES, anchor)", "false"),
     "overlook_truncated_log": (
         "dorado-storage",
         "Some(position) < self.marked_position",
