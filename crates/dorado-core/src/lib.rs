@@ -63,6 +63,7 @@ pub mod routing_table;
 pub mod row;
 pub mod search;
 pub mod slot_set;
+pub mod slowdown;
 pub mod spares;
 pub mod split;
 pub mod station_limits;

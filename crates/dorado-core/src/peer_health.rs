@@ -24,6 +24,8 @@ struct Failures {
     end: Duration,
     /// True once a call has failed that was sent after `first_end`.
     is_repeated: bool,
+    /// True if the host has answered one of them: the peer's process is not running.
+    is_absent: bool,
 }
 
 /// The evidence that a peer has failed. A later variant is stronger.
@@ -79,10 +81,16 @@ impl PeerHealth {
             failures.end = now;
             failures.is_repeated |= start >= failures.first_end;
         } else {
-            let failures = Failures { start, first_end: now, end: now, is_repeated: false };
+            let failures =
+                Failures { start, first_end: now, end: now, is_repeated: false, is_absent: false };
             self.failures.insert(peer, failures);
             self.new_suspects.push_back(peer);
         }
+    }
+
+    /// Records that the last failed call to `peer` was refused by its host. Slowness cannot cause that.
+    pub fn handle_absence(&mut self, peer: PeerId) {
+        self.failures.entry(peer).and_modify(|failures| failures.is_absent = true);
     }
 
     /// Records that a read which began at `start` has ended without `peer`. Unless it has answered
@@ -130,6 +138,11 @@ impl PeerHealth {
     /// Returns since when every call to `peer` has failed.
     pub fn get_failure_start(&self, peer: PeerId) -> Option<Duration> {
         self.failures.get(&peer).map(|failures| failures.start)
+    }
+
+    /// Returns true if the host of `peer` has refused a call since the peer last answered.
+    pub fn is_absent(&self, peer: PeerId) -> bool {
+        self.failures.get(&peer).is_some_and(|failures| failures.is_absent)
     }
 
     /// Returns the peers whose last call failed.

@@ -59,7 +59,7 @@ pub struct PeerLoad {
     pub queued_bytes: u64,
     /// True while it hands off its slots in order to leave the network.
     pub is_leaving: bool,
-    /// True if `free_bytes` is 0 only because its disk is slow.
+    /// True if its syncs are too slow for puts, unless it refuses them for lack of space.
     pub has_slow_disk: bool,
 }
 
@@ -171,7 +171,7 @@ pub fn estimate_value_bytes(value_length: u64) -> u64 {
 }
 
 /// Removes and returns the best of `candidates` for a slot of `slot_bytes` beside `holders`: one
-/// with space to repair it, from the zone with the fewest holders, with space for clients' writes, with
+/// with space to repair it, from the zone with the fewest holders, with space for clients' writes, with a fast disk, with
 /// the shortest repair queue, near the range, and with the least load. The queue comes first, or every range would wait for the same newly joined peer.
 pub fn take_best_candidate(
     candidates: &mut Vec<Candidate>,
@@ -183,6 +183,7 @@ pub fn take_best_candidate(
             !load.has_repair_capacity(slot_bytes),
             count_zone_members(&load.zone, holders),
             !load.has_capacity(slot_bytes),
+            load.has_slow_disk,
             load.rebuild_count,
             load.is_misplaced,
             load.get_level().bytes as u64,

@@ -5,11 +5,13 @@
 //! large gain. Without writes, every optional move lowers the sum of load² / weight or the number of
 //! misplaced slots, so moves cannot form a cycle.
 
+use std::time::Duration;
+
 use crate::{
     PeerId, SlotSet,
     load::LoadLevel,
     placement::{Candidate, MAX_ZONE_SLOTS, PeerLoad, count_zone_members},
-    quorum::SLOT_COUNT,
+    quorum::{SLOT_COUNT, STORE_QUORUM},
 };
 
 /// The growth of the network that a move prepares for. A longer forecast mostly follows noise.
@@ -23,6 +25,22 @@ const MIN_GAP: f32 = 0.15;
 /// The holders that an empty range may share with the one before it. A range shares more the fuller
 /// it is, and any number from a fullness of about 0.6.
 const MIN_SHARED_COUNT: f64 = 6.0;
+
+/// A put has 4 s by default. Each of its two rounds waits for two commits, of up to two syncs each.
+pub const MAX_SYNC_LATENCY: Duration = Duration::from_millis(500);
+/// The measurements of each disk from which [`is_disk_faster`] decides.
+pub const SYNC_SAMPLE_COUNT: u32 = 3;
+/// A disk counts as faster if a slow one's syncs take this many times as long.
+const MIN_SYNC_SPEEDUP: u32 = 4;
+
+/// Returns true if all `candidate_latencies` are fast, and most `holder_latencies` are slow and far above them.
+pub fn is_disk_faster(candidate_latencies: &[Duration], holder_latencies: &[Duration]) -> bool {
+    candidate_latencies.iter().max().is_some_and(|&latency| {
+        let threshold = MAX_SYNC_LATENCY.max(latency.saturating_mul(MIN_SYNC_SPEEDUP));
+        let slow_count = holder_latencies.iter().filter(|sample| **sample > threshold).count();
+        latency < MAX_SYNC_LATENCY && 2 * slow_count > holder_latencies.len()
+    })
+}
 
 /// What a leader knows about its range when it looks for a move.
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,6 +62,8 @@ pub struct MoveContext {
     /// True if the range has not changed for long. A holder without space for its repairs then needs a
     /// candidate with only 1.25 times the slot, instead of twice.
     pub is_settled: bool,
+    /// True if clients have recently sent fragments to the range.
+    pub is_written: bool,
 }
 
 /// The effect of one move on the balance.
@@ -58,7 +78,12 @@ struct LoadChange {
 impl MoveContext {
     fn compare_loads(&self, holder: &PeerLoad, candidate: &PeerLoad) -> LoadChange {
         let seconds = self.mean.compute_growth_seconds(FORECAST_GROWTH);
-        let growth_bytes = (self.written_bytes_per_second as f32 * seconds) as u64;
+        // The leader's and the holder's measurements of one rate differ, and the forecast amplifies that.
+        let written_bytes_per_second = match holder.slot_count {
+            1 => holder.written_bytes_per_second,
+            _ => self.written_bytes_per_second,
+        };
+        let growth_bytes = (written_bytes_per_second as f32 * seconds) as u64;
         let [holder_bytes, candidate_bytes, mean_bytes] =
             [holder.get_level(), candidate.get_level(), self.mean]
                 .map(|level| level.forecast_bytes(seconds));
@@ -106,6 +131,9 @@ impl MoveContext {
 /// replace a holder of the preceding range. It may use the candidate's repair reserve only if the holder
 /// is leaving or has no space for its repairs, because some range would otherwise lack a fragment. If that
 /// is another range, the move must also even out the load, so that no slot circles among full peers.
+///
+/// A slot goes from a fast disk to a slow one only if it cannot stay. A move takes long on slow disks, so
+/// they even out only the load that is still growing.
 pub fn choose_move(
     holders: &[PeerLoad],
     candidates: &[Candidate],
@@ -113,6 +141,8 @@ pub fn choose_move(
 ) -> Option<(usize, usize)> {
     let slot_bytes = context.slot_bytes;
     let needs_mixing = context.needs_mixing();
+    let slow_count = holders.iter().filter(|holder| holder.has_slow_disk).count();
+    let is_range_slow = slow_count > SLOT_COUNT - STORE_QUORUM;
     let mut best = None;
     for (slot_index, holder) in holders.iter().enumerate() {
         let list_others = || holders[..slot_index].iter().chain(&holders[slot_index + 1..]);
@@ -131,7 +161,10 @@ pub fn choose_move(
             let is_overloaded = holder.get_level().bytes / 4.0 > candidate.get_level().bytes;
             let is_repairing =
                 candidate.rebuild_count > 0 || holder.rebuild_count > 0 && !is_overloaded;
+            let is_slower = candidate.has_slow_disk && !holder.has_slow_disk;
             let is_optional_gain = zone_gain == 0
+                && !is_slower
+                && (context.is_written || !(holder.has_slow_disk || is_range_slow))
                 && !is_repairing
                 && !candidate.is_misplaced
                 && (holder.is_misplaced || change.is_worthwhile || is_mixing);
@@ -139,7 +172,10 @@ pub fn choose_move(
             let fits_zone = zone_gain >= 0
                 || count_zone_members(&candidate.zone, list_others()) < MAX_ZONE_SLOTS;
             let is_relief = is_full && (fits_zone || !holder.has_slow_disk);
-            let is_useful = holder.is_leaving || is_relief || zone_gain > 0 || is_optional_gain;
+            let is_separating = zone_gain > 0
+                && (!is_slower
+                    || count_zone_members(&holder.zone, list_others()) >= MAX_ZONE_SLOTS);
+            let is_useful = holder.is_leaving || is_relief || is_separating || is_optional_gain;
             let frees_repair_space =
                 lacks_repair_space && holder.backlog_bytes > 0 && change.is_narrowing;
             let is_stalled = context.is_settled
@@ -151,10 +187,9 @@ pub fn choose_move(
                 || (may_use_reserve || frees_repair_space)
                     && candidate.has_repair_capacity(required_bytes)
             {
-                let urgency =
-                    (holder.is_leaving, is_exhausted, is_full, zone_gain, holder.is_misplaced);
-                best =
-                    best.max(Some((urgency, change.load_gap as i64, slot_index, candidate_index)));
+                let urgency = (holder.is_leaving, is_exhausted, is_full, zone_gain);
+                let gain = (holder.is_misplaced, !candidate.has_slow_disk, change.load_gap as i64);
+                best = best.max(Some((urgency, gain, slot_index, candidate_index)));
             }
         }
     }
@@ -189,6 +224,25 @@ mod tests {
             let candidates = [(contact, create_load(reserve_bytes, 0))];
             assert_eq!(choose_move(&holders, &candidates, &context), expected);
         }
+    }
+
+    #[test]
+    fn only_slot_of_a_holder_does_not_move_to_an_empty_peer_for_its_growth() {
+        let holder = PeerLoad {
+            load_bytes: 350_000,
+            written_bytes_per_second: 170_000,
+            slot_count: 1,
+            ..PeerLoad::default()
+        };
+        let context = MoveContext {
+            slot_bytes: holder.load_bytes,
+            written_bytes_per_second: 160_000,
+            mean: LoadLevel { bytes: 250_000.0, bytes_per_second: 0.0 },
+            ..MoveContext::default()
+        };
+        let contact = Contact { id: PeerId([1; 16]), address: ([127, 0, 0, 1], 1).into() };
+        let candidates = [(contact, PeerLoad::default())];
+        assert_eq!(choose_move(&vec![holder; SLOT_COUNT], &candidates, &context), None);
     }
 
     #[test]

@@ -239,6 +239,7 @@ fn rank_spare(load: &PeerLoad, holder: &PeerLoad, members: &[PeerLoad]) -> impl 
     (
         count_zone_members(&load.zone, [holder]),
         count_zone_members(&load.zone, members),
+        load.has_slow_disk,
         load.is_misplaced,
         load.weight.normalize(load.spares.spare_count) as u64,
     )

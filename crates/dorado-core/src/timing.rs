@@ -62,6 +62,10 @@ define_timing!(timeout =>
     failure_retention: timeout * 5,
     /// How long an answer is remembered.
     answer_retention: timeout * 2,
+    /// The lag of a peer's timers beyond which its timeouts grow in proportion.
+    max_ordinary_lag: timeout / 20,
+    /// How long a late answer extends the timeouts for its peer. It exceeds the time between two surveys.
+    late_answer_retention: timeout * 60,
     /// The longest time that a range waits for a lone failed holder to return.
     max_return_grace: timeout * 100,
 
@@ -140,8 +144,10 @@ define_timing!(timeout =>
     store_failure_retention: timeout * 20,
     /// The time between two checks of the disk.
     disk_check_interval: timeout * 2,
-    /// How long a check may wait for the disk before that counts as hung.
+    /// How long one sync or one read of a check may take before the disk counts as hung.
     disk_timeout: timeout * 2,
+    /// How long a check may wait for a commit in all, while syncs keep ending.
+    commit_timeout: timeout * 20,
 
     // The coordinator.
     /// How long a credential's proof goes with every request, because those may overtake the first.
@@ -201,6 +207,8 @@ define_timing!(timeout =>
     address_epoch_age: timeout * 100,
     /// The longest time by which a late commit postpones the seal of a purge.
     max_seal_delay: timeout * 20,
+    /// How long a range counts as written after a client's fragments have arrived.
+    recent_write_period: timeout * 15,
     /// The time without a move after which a range stops spreading.
     spreading_timeout: timeout * 2,
     /// How often a spreading range asks its new holder whether it is synced.

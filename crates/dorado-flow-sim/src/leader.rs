@@ -154,6 +154,8 @@ impl Simulation {
         let get_health = |slot: Slot| HolderHealth {
             suspicion: Suspicion::Confirmed,
             failure_start: Some(Duration::from_secs_f64(slot.transition_s)),
+            is_absent: false,
+            late_answer_time: None,
         };
         SurveyResult {
             defers_addresses: false,
@@ -162,6 +164,9 @@ impl Simulation {
             return_grace: self.grace.grace,
             requested_closure: None,
             spare_changes: Vec::new(),
+            is_written: false,
+            slowdown: 1.0,
+            duration: Duration::ZERO,
             now: Duration::from_secs_f64(survey_s.max(0.0)),
         }
     }

@@ -23,14 +23,14 @@ mod violation;
 pub use checkers::{
     DescriptorChecker, Fill, SteadyLoad, check_deletion_frees_space, check_full_network,
     check_history, check_idle_traffic, check_leave, check_loss_recovery, check_recovery,
-    check_repair_under_load, check_repair_without_sources, check_spares,
+    check_repair_under_load, check_repair_without_sources, check_slow_peers, check_spares,
 };
 pub use cluster::{
     ClientError, Cluster, ClusterOptions, CounterRace, Counters, CrashKind, PurgeStep, Report,
     confirm_known_holders, run_scenario,
 };
 pub use dorado_node::messages;
-pub use executor::{Executor, Process, ProcessOptions};
+pub use executor::{Executor, Process, ProcessOptions, Slowness};
 pub use history::History;
 pub use network::{FaultId, LinkOptions, Message, Network, Verdict, get_host_address};
 pub use random::Random;

@@ -358,11 +358,9 @@ impl Store {
         }
     }
 
-    /// Completes once the batches so far are durable, and the device has served a read and any overdue
-    /// one. It fails for as long as the last read that failed keeps failing, and with
-    /// [`StoreError::Damaged`] if the manifest needs a scrub.
+    /// Completes once the device has served a read and any overdue one. It fails for as long as the last
+    /// read that failed keeps failing, and with [`StoreError::Damaged`] if the manifest needs a scrub.
     pub async fn check_disk(&self) -> Result<(), StoreError> {
-        self.wait_until_durable(self.get_last_sequence()).await?;
         // The reserve file follows the free space of the disk, which other programs change.
         self.engine.maintenance_request.notify_one();
         let engine = self.engine.clone();
@@ -406,6 +404,16 @@ impl Store {
             .store(byte_count, std::sync::atomic::Ordering::Relaxed);
     }
 
+    /// Returns the number of file and directory syncs that have started since the store was opened.
+    pub fn get_sync_count(&self) -> u64 {
+        self.engine.files.get_sync_count()
+    }
+
+    /// Returns the bytes of the batches that wait for a commit.
+    pub fn get_unwritten_bytes(&self) -> u64 {
+        self.engine.log.lock().unwritten_bytes
+    }
+
     /// Returns the current disk use.
     pub fn get_usage(&self) -> StoreUsage {
         let available_bytes = self.engine.files.get_available_bytes().unwrap_or(0);
@@ -420,7 +428,7 @@ impl Store {
             free_bytes: space.get_limit_free_bytes(SpaceClass::Client),
             writable_bytes: space.get_free_bytes(SpaceClass::Client, available_bytes),
             repairable_bytes: space.get_free_bytes(SpaceClass::Repair, available_bytes),
-            sync_count: self.engine.files.get_sync_count(),
+            sync_count: self.get_sync_count(),
         }
     }
 }

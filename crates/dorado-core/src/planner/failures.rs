@@ -19,6 +19,10 @@ pub struct HolderHealth {
     pub suspicion: Suspicion,
     /// Since when every call to it has failed.
     pub failure_start: Option<Duration>,
+    /// True if its host says that its process is not running.
+    pub is_absent: bool,
+    /// When it last answered a survey late.
+    pub late_answer_time: Option<Duration>,
 }
 
 /// What a leader remembers about the holders that do not answer its surveys, or do not finish Sync.
@@ -61,9 +65,9 @@ impl Silences {
             let can_sync = unsynced.contains(index) && synced.len() >= SYNC_QUORUM;
             *start = can_sync.then(|| start.unwrap_or(survey.now));
         }
+        let timeout = extend_timeout(timing.unsynced_holder_timeout, survey, timing);
         SlotSet::from_predicate(|index| {
-            self.unsynced_starts[index]
-                .is_some_and(|start| survey.now >= start + timing.unsynced_holder_timeout)
+            self.unsynced_starts[index].is_some_and(|start| survey.now >= start + timeout)
         })
     }
 
@@ -71,7 +75,7 @@ impl Silences {
     pub fn find_failed_slots(&mut self, survey: &SurveyResult, timing: &Timing) -> SlotSet {
         let SurveyResult { reports, holder_health, return_grace, now, .. } = survey;
         // A holder that did not lead meanwhile has not seen whether the others recovered.
-        if *now >= self.last_survey_time + timing.max_survey_gap {
+        if *now >= self.last_survey_time + survey.duration + timing.max_survey_gap {
             *self = Silences::default();
         }
         self.last_survey_time = *now;
@@ -79,6 +83,11 @@ impl Silences {
         let unavailable_count = SLOT_COUNT - reports.get_complete_slots().len();
         let get_delay =
             |grace| get_replacement_delay(unavailable_count, timing.failure_timeout, grace);
+        // To a leader that lags, the transport's timeouts show only that the holder lags too.
+        let get_earliest_time = |health: HolderHealth, silence_start: Duration| {
+            let lag_delay = timing.failure_timeout.mul_f64(survey.slowdown - 1.0);
+            silence_start + if health.is_absent { Duration::ZERO } else { lag_delay }
+        };
         let get_due_time = |health: HolderHealth, silence_start: Duration| match health.suspicion {
             Suspicion::Confirmed => {
                 health.failure_start.map_or(silence_start, |start| start.min(silence_start))
@@ -88,20 +97,37 @@ impl Silences {
             Suspicion::Suspected => {
                 silence_start + get_delay(return_grace.filter(|grace| !grace.is_zero()))
             }
-            Suspicion::None => silence_start + timing.unresponsive_holder_timeout,
+            Suspicion::None => {
+                silence_start + extend_timeout(timing.unresponsive_holder_timeout, survey, timing)
+            }
         };
-        for (start, report) in self.starts.iter_mut().zip(&reports.0) {
-            *start = report.is_none().then(|| start.unwrap_or(*now));
+        // The time that a survey waits for slow holders counts as the silence of those that fail.
+        let overdue_time = *now - survey.duration.saturating_sub(timing.failure_timeout);
+        for (index, start) in self.starts.iter_mut().enumerate() {
+            let late_answer_time = holder_health[index].late_answer_time.unwrap_or_default();
+            *start = (reports.0[index].is_none())
+                .then(|| start.unwrap_or(overdue_time).max(late_answer_time));
         }
-        let due_times: [_; SLOT_COUNT] = std::array::from_fn(|index| {
-            Some(get_due_time(holder_health[index], self.starts[index]?))
+        let times: [_; SLOT_COUNT] = std::array::from_fn(|index| {
+            let (health, start) = (holder_health[index], self.starts[index]?);
+            let earliest_time = get_earliest_time(health, start);
+            Some((earliest_time, get_due_time(health, start).max(earliest_time)))
         });
-        self.next_due_time = due_times.into_iter().flatten().filter(|time| time > now).min();
-        let has_due_slot = due_times.iter().flatten().any(|time| time <= now);
+        let due_times = times.iter().flatten().map(|(_, due_time)| due_time);
+        self.next_due_time = due_times.clone().filter(|time| *time > now).min().copied();
+        let has_due_slot = due_times.min().is_some_and(|time| time <= now);
         // Holders that failed together are replaced together, because each epoch restarts the repair.
         SlotSet::from_predicate(|index| {
-            let is_confirmed = holder_health[index].suspicion == Suspicion::Confirmed;
-            due_times[index].is_some_and(|time| time <= *now || has_due_slot && is_confirmed)
+            let joins = has_due_slot && holder_health[index].suspicion == Suspicion::Confirmed;
+            times[index].is_some_and(|(earliest_time, due_time)| {
+                *now >= if joins { earliest_time } else { due_time }
+            })
         }) | overdue_syncs
     }
+}
+
+/// Returns the `timeout` of a connected holder, which grows with the leader's lag or the survey's duration.
+fn extend_timeout(timeout: Duration, survey: &SurveyResult, timing: &Timing) -> Duration {
+    let timeout_count = survey.duration.div_duration_f64(timing.failure_timeout).floor();
+    timeout.mul_f64(survey.slowdown.max(timeout_count))
 }

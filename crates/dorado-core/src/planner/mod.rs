@@ -1,6 +1,6 @@
 //! Turns a survey of a range into its next decree.
 //!
-//! Failed and restarted holders, a split and the closing of a loss are handled in any state. The
+//! Failed and restarted holders, slow ones that block writes, a split and the closing of a loss are handled in any state. The
 //! optional steps wait until every holder is synced and has ended its first repair pass, and only
 //! one is taken per epoch: the move of a leaving holder, or else a step of a merge, of a purge or of
 //! rebalancing. New spares join whichever of those is taken.
@@ -22,7 +22,7 @@ use crate::{
     paxos::Decree,
     placement::{Candidate, MAX_ZONE_SLOTS, count_zone_members, estimate_slot_bytes},
     purge::PurgeCounters,
-    quorum::{SLOT_COUNT, STORE_QUORUM},
+    quorum::{MAX_EARLIER_HOLDERS, MAX_JOINING_SLOTS, SLOT_COUNT, STORE_QUORUM},
     reconfiguration::Successor,
     region::Role,
     spares::SpareChange,
@@ -49,6 +49,12 @@ pub struct SurveyResult {
     pub spare_changes: Vec<SpareChange>,
     /// True if a holder's new address is no reason for an epoch yet. It then joins any other change.
     pub defers_addresses: bool,
+    /// True if clients have recently sent fragments to the range.
+    pub is_written: bool,
+    /// The factor by which the leader's own lag extends its timeouts, at least 1.
+    pub slowdown: f64,
+    /// How long the survey took.
+    pub duration: Duration,
     /// The time of the survey's end.
     pub now: Duration,
 }
@@ -58,6 +64,8 @@ pub struct SurveyResult {
 pub enum PlanStep {
     /// Gives these slots to other peers in the successor, as far as it can.
     ReplaceHolders(SlotSet),
+    /// Gives up to this many of these slots to peers with much faster disks, in the successor.
+    ReplaceSlowHolders(SlotSet, usize),
     /// Checks the range's size and load, for [`Planner::handle_division`].
     FindDivision,
     /// Asks the preceding range, if this one should merge, for [`Planner::handle_merge_step`].
@@ -118,6 +126,7 @@ pub struct Planner {
     has_full_holder: bool,
     move_searches: SearchSchedule,
     spare_searches: SearchSchedule,
+    disk_searches: SearchSchedule,
     merge_retry_count: u32,
     is_waiting: bool,
     round: Option<Round>,
@@ -152,6 +161,24 @@ impl Round {
         self.survey.reports.select_slots(|report| {
             report.role == Role::Synced && report.fill_state != FillState::Filling
         })
+    }
+
+    /// Returns the step for the slow holders, if clients write. While they prevent a store quorum, the
+    /// range has no availability to lose, so several move at once and without waiting for repair.
+    fn plan_slow_holders(&self) -> Option<PlanStep> {
+        let reports = &self.survey.reports;
+        let slots = reports.select_slots(|report| report.load.has_slow_disk);
+        let max_count = match slots.len() > SLOT_COUNT - STORE_QUORUM {
+            true => MAX_JOINING_SLOTS,
+            false => usize::from(self.get_settled_slots() == SlotSet::ALL),
+        };
+        // The holders that may fail next must fit in the list too.
+        let listed_count = self.successor.get_descriptor().earlier_holders.len() + max_count;
+        let is_due = self.survey.is_written
+            && slots.len().min(max_count) > 0
+            && reports.get_slots_with_role(Role::Synced) == SlotSet::ALL
+            && listed_count + MAX_JOINING_SLOTS <= MAX_EARLIER_HOLDERS;
+        is_due.then_some(PlanStep::ReplaceSlowHolders(slots, max_count))
     }
 
     fn needs_new_epoch(&self) -> bool {
@@ -220,6 +247,7 @@ impl Planner {
             has_full_holder: false,
             move_searches: SearchSchedule::default(),
             spare_searches: SearchSchedule::default(),
+            disk_searches: SearchSchedule::default(),
             merge_retry_count: 0,
             is_waiting: false,
             round: None,
@@ -248,7 +276,7 @@ impl Planner {
         if !replaced.is_empty() {
             steps.push_front(PlanStep::ReplaceHolders(replaced));
         }
-        self.round = Some(Round {
+        let mut round = Round {
             survey,
             successor,
             steps,
@@ -256,7 +284,18 @@ impl Planner {
             split_keys: Vec::new(),
             keeps_holders: false,
             has_sought_spares: false,
-        });
+        };
+        if let Some(step) = round.plan_slow_holders().filter(|_| self.disk_searches.is_due()) {
+            round.steps.push_front(step);
+        }
+        self.round = Some(round);
+    }
+
+    /// Records that slow holders were replaced, which leaves the other steps to the next epoch.
+    pub fn handle_slow_replacement(&mut self) {
+        let Some(round) = &mut self.round else { return };
+        round.steps.clear();
+        round.has_sought_spares = true;
     }
 
     /// Records the keys at which the range splits for its size, and the decree if its load changes it.

@@ -20,6 +20,8 @@ fn create_survey(reports: Reports, suspicion: Suspicion, now: Duration) -> Surve
     let get_health = |index: usize| HolderHealth {
         suspicion: if reports.0[index].is_none() { suspicion } else { Suspicion::None },
         failure_start: None,
+        is_absent: false,
+        late_answer_time: None,
     };
     let holder_health = std::array::from_fn(get_health);
     SurveyResult {
@@ -29,6 +31,9 @@ fn create_survey(reports: Reports, suspicion: Suspicion, now: Duration) -> Surve
         holder_health,
         return_grace: None,
         requested_closure: None,
+        is_written: false,
+        slowdown: 1.0,
+        duration: Duration::ZERO,
         now,
     }
 }

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, slice, sync::Arc, time::Duration};
 
 use dorado_core::{
-    Descriptor, Direction, Key, MAX_VALUE_BYTES, RangeId, Rectangle,
+    Descriptor, Direction, Key, MAX_VALUE_BYTES, RangeId, Rectangle, SlotSet,
     admission::Admission,
     overload::Priority,
     placement::estimate_value_bytes,
@@ -15,7 +15,7 @@ use dorado_core::{
 };
 use dorado_net::TrafficClass;
 use dorado_runtime::Instant;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 
 use super::{Authority, Coordinator, WorkPermit};
 use crate::{
@@ -31,6 +31,9 @@ const BULK_BURST: Duration = Duration::from_secs(10);
 /// A batch of several writes is bulk in any case if it adds this much to a slot. Otherwise the bursts of
 /// many peers would add up on one range.
 const BULK_BATCH_BYTES: u64 = 25_000;
+/// A put that fails takes its bytes from the allowance this many more times. Its client repeats it, and its
+/// fragments are garbage on the holders.
+const FAILED_PUT_WEIGHT: u64 = 8;
 /// The ranges of one batch that are asked or written at a time.
 const MAX_CONCURRENT_RANGES: usize = 32;
 
@@ -84,7 +87,11 @@ impl Coordinator {
             let grant = self.wait_for_grant(key, slot_bytes, slot_bytes, true, timeout);
             permit.run_throttled(Box::pin(grant)).await?;
         }
-        self.write_key(request, authority, timeout, Some(permit)).await
+        let result = self.write_key(request, authority, timeout, Some(permit)).await;
+        if matches!(result, Err(RequestError::Unavailable(_))) {
+            self.reduce_allowance(slot_bytes * FAILED_PUT_WEIGHT);
+        }
+        result
     }
 
     /// Runs [`Coordinator::write_batch`] for each part of `writes` that is admitted.
@@ -138,6 +145,15 @@ impl Coordinator {
             gate.drain_time = drain_time;
         }
         is_allowed
+    }
+
+    /// Takes `slot_bytes` from the allowance, even if that leaves it empty for up to a `backlog_period`.
+    fn reduce_allowance(&self, slot_bytes: u64) {
+        let now = self.runtime.now();
+        let duration = Duration::from_secs_f64(slot_bytes as f64 / BULK_BYTES_PER_SECOND);
+        let drain_time = &mut self.admission_gate.lock().drain_time;
+        *drain_time =
+            (now.max(*drain_time) + duration).min(now + BULK_BURST + self.timing.backlog_period);
     }
 
     /// Empties the allowance for a `backlog_period`. Those of many peers have added up on a holder.
@@ -280,14 +296,18 @@ impl Coordinator {
                 return Ok(requested_bytes);
             };
             let shared_grant = self.get_shared_grant(descriptor.get_id());
-            let mut grant = shared_grant.lock().await;
+            let remaining_time = deadline.saturating_sub(self.runtime.now());
+            let lock = self.runtime.run_with_timeout(remaining_time, shared_grant.lock());
+            let mut grant = lock.await.ok_or(RequestError::Backlogged)?;
             let is_stale =
                 || self.find_cached_descriptor(key).is_some_and(|new| new.epoch > descriptor.epoch);
             grant.take_if(|(admission, expiry_time)| {
                 *expiry_time <= self.runtime.now() || *admission == Admission::Granted(0)
             });
             if grant.is_none() && !is_stale() {
-                *grant = Some(self.request_admission(&descriptor, required_bytes, timeout).await);
+                let request =
+                    self.request_admission(&descriptor, required_bytes, timeout, deadline);
+                *grant = Some(request.await.ok_or(RequestError::Backlogged)?);
             }
             let refusal = match grant.as_mut().filter(|_| !is_stale()) {
                 Some((Admission::Granted(remaining_bytes), _)) => {
@@ -344,28 +364,41 @@ impl Coordinator {
         grant
     }
 
-    /// Asks every holder. Returns their combined answer, and when it expires.
+    /// Asks every holder. Returns their combined answer, and when it expires. Returns `None` if at
+    /// `deadline` it still depends on slow holders, which are the ones that most need the back-pressure.
     async fn request_admission(
         &self,
         descriptor: &Arc<Descriptor>,
         required_bytes: u64,
         timeout: Duration,
-    ) -> (Admission, Instant) {
+        deadline: Instant,
+    ) -> Option<(Admission, Instant)> {
         let request = Encoded::for_range(descriptor, RequestAdmission { required_bytes });
-        let call_holder =
-            |index| self.ring.call_holder(descriptor, index, &request, TrafficClass::Control, None);
-        let mut calls: FuturesUnordered<_> = (0..SLOT_COUNT).map(call_holder).collect();
-        let mut answers = Vec::new();
-        let collect_answers = async {
-            let mut grant_count = 0;
-            while grant_count < STORE_QUORUM
-                && let Some(answer) = calls.next().await
-            {
-                grant_count += usize::from(matches!(answer, Ok(Admission::Granted(_))));
-                answers.extend(answer);
-            }
+        let call_holder = |index| {
+            let call =
+                self.ring.call_holder(descriptor, index, &request, TrafficClass::Control, None);
+            call.map(move |answer| (index, answer))
         };
-        self.runtime.run_with_timeout(self.limit_call_timeout(timeout), collect_answers).await;
+        let mut calls: FuturesUnordered<_> = (0..SLOT_COUNT).map(call_holder).collect();
+        let mut awaited = SlotSet::ALL - self.ring.get_suspected_slots(descriptor);
+        let short_deadline = self.runtime.now() + self.limit_call_timeout(timeout);
+        let (mut answers, mut grant_count) = (Vec::new(), 0);
+        while grant_count < STORE_QUORUM {
+            let (refusal_count, max_count) =
+                (answers.len() - grant_count, SLOT_COUNT - STORE_QUORUM);
+            let is_open = refusal_count <= max_count && refusal_count + awaited.len() > max_count;
+            let end_time = if is_open { deadline.max(short_deadline) } else { short_deadline };
+            let wait = end_time.saturating_sub(self.runtime.now());
+            match self.runtime.run_with_timeout(wait, calls.next()).await.flatten() {
+                Some((index, answer)) => {
+                    awaited.remove(index);
+                    grant_count += usize::from(matches!(answer, Ok(Admission::Granted(_))));
+                    answers.extend(answer);
+                }
+                None if is_open => return None,
+                None => break,
+            }
+        }
         let admission =
             Admission::combine_answers(&mut answers).unwrap_or(Admission::Granted(u64::MAX));
         if admission <= Admission::Rebalancing {
@@ -376,6 +409,6 @@ impl Coordinator {
             Admission::Granted(_) => self.timing.admission_lifetime,
             _ => self.timing.admission_retry_delay,
         };
-        (admission, self.runtime.now() + lifetime)
+        Some((admission, self.runtime.now() + lifetime))
     }
 }

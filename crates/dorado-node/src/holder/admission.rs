@@ -153,8 +153,15 @@ impl Holder {
         if backlog_bytes >= limit_bytes / 2 {
             self.backlog_signal.notify_waiters();
         }
-        Ok(match limit_bytes.saturating_sub(backlog_bytes) {
-            _ if self.get_spare_ratio() == 0.0 => Admission::Granted(space_bytes / writer_count),
+        let has_spares = self.get_spare_ratio() > 0.0;
+        if !has_spares && !self.is_disk_slow() {
+            return Ok(Admission::Granted(space_bytes / writer_count));
+        }
+        // A write that times out in the queue of a slow disk is never committed, and so in no backlog.
+        let queued_bytes =
+            if self.is_disk_slow() { self.regions.store.get_unwritten_bytes() } else { 0 };
+        let waiting_bytes = queued_bytes + if has_spares { backlog_bytes } else { 0 };
+        Ok(match limit_bytes.saturating_sub(waiting_bytes) {
             0 => Admission::Backlogged,
             free_bytes => Admission::Granted(free_bytes.min(space_bytes) / writer_count),
         })

@@ -87,7 +87,7 @@ impl Holder {
         let SpaceRefusal { required_bytes, expiry_time, .. } = *self.space_refusal.lock();
         let space_bytes = self.compute_client_space(totals.load_bytes, usage);
         let is_refusing = self.runtime.now() < expiry_time && space_bytes < required_bytes;
-        let free_bytes = if is_refusing || self.is_disk_slow() { 0 } else { space_bytes };
+        let free_bytes = if is_refusing { 0 } else { space_bytes };
         let spare_budget = self.build_spare_budget(&totals, usage);
         let evictable_bytes = if self.can_take_slots() { totals.spare_fragment_bytes } else { 0 };
         let zone = self.ring.get_table().get_own_record().zone.clone();
@@ -101,7 +101,7 @@ impl Holder {
             slot_count: totals.slot_count,
             spares: SpareLoad {
                 spare_count: totals.spare_count,
-                room_bytes: if self.is_disk_slow() { 0 } else { spare_budget.get_room_bytes() },
+                room_bytes: spare_budget.get_room_bytes(),
             },
             rebuild_count: self.rebuild_count.load(Ordering::Relaxed),
             queued_bytes: self.ring.rpc.get_traffic_counters().queued_bytes,

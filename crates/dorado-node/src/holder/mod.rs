@@ -83,6 +83,8 @@ pub struct Holder {
     backlog: Arc<Mutex<HolderBacklog>>,
     lag: Arc<Mutex<LagMeter>>,
     disk_health: Mutex<DiskHealth>,
+    /// Signals that the disk has begun to fail.
+    disk_fault_signal: Notify,
     commit_latency: CommitLatency,
     /// Starts the next scrub before it is due.
     scrub_request: Notify,
@@ -116,6 +118,7 @@ impl Holder {
             backlog_signal: Notify::new(),
             lag: Arc::default(),
             disk_health: Mutex::default(),
+            disk_fault_signal: Notify::new(),
             commit_latency: CommitLatency::default(),
             scrub_request: Notify::new(),
             is_leaving: AtomicBool::new(false),

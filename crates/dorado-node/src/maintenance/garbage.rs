@@ -178,7 +178,7 @@ impl Maintenance {
         let may_remove_pending = self.may_remove_pending(task);
         let mut pass = IncompletePass { epoch: task.range.epoch, entry_digests: Vec::new() };
         if previous.incomplete_pass.as_ref().is_some_and(|last| last.epoch == pass.epoch) {
-            let reports = self.survey_holders(task, None, None).await;
+            let reports = self.survey_holders(task).await;
             let get_digest = |report: Option<HolderReport>| {
                 Some(report.filter(|report| report.role == Role::Synced)?.summary.entry_digest)
             };

@@ -65,7 +65,7 @@ impl Maintenance {
             self.sleep_with_jitter(delay).await;
             delay = (delay * 3 / 2).min(self.timing.max_repair_delay);
             // This peer's votes and fence may be forgotten only once a quorum is past them.
-            let reports = self.survey_holders(task, None, None).await;
+            let reports = self.survey_holders(task).await;
             if reports.get_slots_with_role(Role::Unsynced).len() < PAXOS_QUORUM {
                 self.ring.start_refresh(&task.route);
                 continue;

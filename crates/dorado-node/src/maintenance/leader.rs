@@ -65,13 +65,15 @@ impl Maintenance {
             let leader_interval =
                 leadership.is_leading.then(|| leadership.schedule.get_next_limit(&self.timing));
             let announced_health = task.state.lock().surveyed_health;
-            let reports = self.survey_holders(task, leader_interval, permit.ok()).await;
+            leadership.planning.survey_start_time = self.runtime.now();
+            let reports = self.run_survey(task, leader_interval, permit.ok()).await;
             interval = self.act_on_survey(task, slot_index, &reports, &mut leadership).await;
             // The other holders learn the result of one survey from the next.
             if leadership.is_leading && task.state.lock().surveyed_health != announced_health {
                 interval = interval.min(Some(self.timing.follow_up_survey_delay));
             }
-            self.sleep_with_jitter(self.timing.min_survey_interval).await;
+            let pause = self.ring.rpc.extend_for_lag(self.timing.min_survey_interval);
+            self.sleep_with_jitter(pause).await;
         }
     }
 

@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use dorado_core::{
-    Activity, Descriptor, Direction, HashInterval, Key, KeyInterval, RangeId, Rectangle,
+    Activity, Descriptor, Direction, HashInterval, Key, KeyInterval, RangeId, Rectangle, SlotSet,
     placement::{estimate_slot_bytes, plan_alignment},
     planner::MergeStep,
     quorum::SLOT_COUNT,
@@ -190,11 +190,9 @@ impl Maintenance {
         summary: &RegionSummary,
     ) -> Option<(Arc<Descriptor>, MergeAnswer)> {
         let (partner_keys, direction) = find_partner_keys(right)?;
-        let operation = Operation::new(
-            &self.ring.rpc,
-            TrafficClass::Control,
-            self.timing.merge_request_timeout,
-        );
+        let timeout =
+            self.ring.extend_timeout(self.timing.merge_request_timeout, right, SlotSet::ALL);
+        let operation = Operation::new(&self.ring.rpc, TrafficClass::Control, timeout);
         let request_with_retries = async {
             loop {
                 let route = self.ring.find_route(&partner_keys, direction, &operation).await;

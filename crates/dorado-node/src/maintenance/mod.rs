@@ -37,6 +37,7 @@ mod repair;
 mod retention;
 mod schedule;
 mod slot;
+mod slow_disks;
 mod slow_writes;
 mod spares;
 mod split;

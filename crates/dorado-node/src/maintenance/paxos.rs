@@ -5,7 +5,7 @@ use std::sync::{Arc, atomic::Ordering};
 use dorado_core::{
     Descriptor,
     paxos::{Ballot, Choice, Decree, Proposal, choose_decree},
-    quorum::PAXOS_QUORUM,
+    quorum::{PAXOS_QUORUM, SLOT_COUNT},
     restore::QuorumRule,
     survey::Reports,
 };
@@ -30,8 +30,7 @@ impl Maintenance {
     ) {
         let own = &task.route.descriptor;
         let voters = QuorumRule::DEFAULT.select_voters(&reports.list_voters(own));
-        let operation =
-            Operation::new(&self.ring.rpc, TrafficClass::Control, self.timing.failure_timeout);
+        let operation = Operation::for_maintenance(&self.ring.rpc, TrafficClass::Control);
         let run_phases = async {
             let mut partner = preferred.find_partner(own).cloned();
             let proposal = loop {
@@ -58,7 +57,8 @@ impl Maintenance {
         }
     }
 
-    /// Returns 9 votes for `request`, or `None` if a higher ballot or a decision exists.
+    /// Returns 9 votes for `request`, or `None` if a higher ballot or a decision exists, or too many
+    /// holders fail. Each vote waits for a commit, so holders that are only slow get their time.
     async fn collect_votes<M, T>(
         self: &Arc<Self>,
         task: &RangeTask,
@@ -69,13 +69,25 @@ impl Maintenance {
         M: Message<Response = Result<T, Ballot>> + Into<RangeRequest> + 'static,
     {
         let mut round = Round::new(&self.ring, operation, &task.route, "voted", PAXOS_QUORUM);
+        round.count_answers_as_progress();
         round.broadcast(request);
-        let mut votes = Vec::new();
+        let (start, mut votes) = (self.runtime.now(), Vec::new());
         while votes.len() < PAXOS_QUORUM {
-            match round.next_event().await.ok()? {
+            let timeout = self.ring.rpc.extend_for_lag(self.timing.failure_timeout);
+            let Some(event) = self.runtime.run_with_timeout(timeout, round.next_event()).await
+            else {
+                if SLOT_COUNT - round.get_failed_slots().len() < PAXOS_QUORUM {
+                    return None;
+                }
+                continue;
+            };
+            match event.ok()? {
                 RoundEvent::Answer(_, Ok(vote)) => votes.push(vote),
                 RoundEvent::Answer(_, Err(promised)) => {
                     self.ballot_counter.fetch_max(promised.counter, Ordering::Relaxed);
+                    // The other proposer needs about this long for each of its two phases.
+                    let phase_duration = self.runtime.now() - start;
+                    self.runtime.sleep(self.runtime.add_jitter(2 * phase_duration)).await;
                     return None;
                 }
                 RoundEvent::Failure(_) => {}

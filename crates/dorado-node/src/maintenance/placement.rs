@@ -16,6 +16,7 @@ use dorado_core::{
     spares::{SpareChange, should_replace_spare},
     survey::Reports,
 };
+use futures::future::join;
 
 use super::Maintenance;
 use crate::rpc::messages::{Probe, ProbeReply};
@@ -156,7 +157,7 @@ impl Maintenance {
 
     /// Returns the loads of the holders outside `replaced`. A silent one may return with its
     /// fragments, so it still counts in its zone.
-    fn list_staying_loads(
+    pub(super) fn list_staying_loads(
         &self,
         current: &Descriptor,
         reports: &Reports,
@@ -238,9 +239,9 @@ impl Maintenance {
         let probe = self
             .ring
             .send_control(contact, Probe { rectangle, reserved_bytes, ..Probe::default() });
-        let Some(ProbeReply { load, .. }) = self.ring.rpc.await_briefly(probe).await else {
-            return;
-        };
+        let replies = join(self.ring.rpc.await_briefly(probe), self.has_slow_disk(contact));
+        let (Some(ProbeReply { mut load, .. }), has_slow_disk) = replies.await else { return };
+        load.has_slow_disk |= has_slow_disk;
         let incarnation = load.incarnation;
         let Some((slot_index, _)) = choose_move(&loads, &[(contact, load.clone())], &context)
         else {
@@ -304,6 +305,7 @@ impl Maintenance {
             })
             .flatten();
         let list_holders = |descriptor: &Descriptor| descriptor.slots.map(|slot| slot.contact.id);
+        let task = self.get_task(&current.get_id());
         MoveContext {
             slot_bytes: estimate_slot_bytes(summary),
             written_bytes_per_second: self.regions.compute_write_rate(&current.interval),
@@ -312,9 +314,10 @@ impl Maintenance {
             incomplete_slots: SlotSet::ALL - reports.get_complete_slots(),
             preceding_holders: preceding.map(|route| list_holders(&route.descriptor)),
             mean: self.ring.get_mean_load(),
-            is_settled: self.get_task(&current.get_id()).is_ok_and(|task| {
+            is_settled: task.as_ref().is_ok_and(|task| {
                 self.runtime.now() > task.start_time + self.timing.stalled_repair_delay
             }),
+            is_written: task.is_ok_and(|task| self.is_range_written(&task)),
         }
     }
 
@@ -386,7 +389,7 @@ impl Maintenance {
         }
     }
 
-    fn is_outsider(&self, descriptor: &Descriptor, contact: &Contact) -> bool {
+    pub(super) fn is_outsider(&self, descriptor: &Descriptor, contact: &Contact) -> bool {
         descriptor.find_slot(contact.id).is_none() && !self.ring.is_suspected(contact.id)
     }
 }

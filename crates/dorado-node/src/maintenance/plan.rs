@@ -10,6 +10,7 @@ use dorado_core::{
     survey::Reports,
     timing::Timing,
 };
+use dorado_runtime::Instant;
 
 use super::{Maintenance, retention::ExpiryCheck, task::RangeTask};
 use crate::rpc::messages::{Refusal, RequestClosure};
@@ -17,6 +18,7 @@ use crate::rpc::messages::{Refusal, RequestClosure};
 /// What a leader remembers between the surveys of one epoch.
 pub struct Planning {
     pub planner: Planner,
+    pub survey_start_time: Instant,
     next_expiry_check: Option<ExpiryCheck>,
     zone_retry_count: u32,
 }
@@ -26,6 +28,7 @@ impl Planning {
         let silences = task.state.lock().silences.as_deref().cloned().unwrap_or_default();
         Planning {
             planner: Planner::new(task.route.descriptor.clone(), silences, timing),
+            survey_start_time: task.start_time,
             next_expiry_check: None,
             zone_retry_count: 0,
         }
@@ -38,11 +41,11 @@ impl Maintenance {
         self: &Arc<Self>,
         task: &RangeTask,
         reports: &Reports,
-        Planning { planner, next_expiry_check, zone_retry_count }: &mut Planning,
+        Planning { planner, survey_start_time, next_expiry_check, zone_retry_count }: &mut Planning,
     ) -> Option<Decree> {
         let current = &task.route.descriptor;
         let summary = reports.find_largest_summary()?;
-        planner.handle_survey(self.complete_survey(task, reports));
+        planner.handle_survey(self.complete_survey(task, reports, *survey_start_time));
         task.state.lock().silences = Some(Box::new(planner.get_silences().clone()));
         loop {
             let Some(step) = planner.poll_step() else {
@@ -60,6 +63,14 @@ impl Maintenance {
                         zone_retry_count,
                     )
                     .await;
+                }
+                PlanStep::ReplaceSlowHolders(slots, max_count) => {
+                    let successor = planner.get_successor();
+                    let replacement =
+                        self.replace_slow_holders(current, slots, max_count, reports, successor);
+                    if Box::pin(replacement).await {
+                        planner.handle_slow_replacement();
+                    }
                 }
                 PlanStep::FindDivision => {
                     let split_keys = self.find_split_keys(task, &summary);
@@ -93,13 +104,23 @@ impl Maintenance {
         }
     }
 
-    fn complete_survey(&self, task: &RangeTask, reports: &Reports) -> SurveyResult {
+    fn complete_survey(
+        &self,
+        task: &RangeTask,
+        reports: &Reports,
+        start_time: Instant,
+    ) -> SurveyResult {
         let now = self.runtime.now();
         let get_health = |slot: Slot| {
-            let suspicion = self.ring.get_suspicion(slot.contact.id);
+            let peer = slot.contact.id;
+            let suspicion = self.ring.get_suspicion(peer);
+            let late_answer_time = self.ring.rpc.slowdown_meter.lock().get_late_answer_time(peer);
+            let health = self.ring.rpc.get_health();
             HolderHealth {
                 suspicion,
-                failure_start: self.ring.rpc.get_health().get_failure_start(slot.contact.id),
+                failure_start: health.get_failure_start(peer),
+                is_absent: health.is_absent(peer),
+                late_answer_time,
             }
         };
         let holder_health = task.route.descriptor.slots.map(get_health);
@@ -118,6 +139,9 @@ impl Maintenance {
             holder_health,
             return_grace,
             requested_closure,
+            is_written: self.is_range_written(task),
+            slowdown: self.ring.rpc.get_slowdown(),
+            duration: now - start_time,
             now,
         }
     }

@@ -42,9 +42,9 @@ impl Maintenance {
             let (role, vote) = call.await.ok()??;
             Some((role.for_vote(&slot), vote))
         };
-        let reads = (parent.slots).map(|slot| {
-            self.runtime.run_with_timeout(self.timing.failure_timeout, read_vote(slot))
-        });
+        let timeout = self.ring.rpc.extend_for_lag(self.timing.failure_timeout);
+        let reads =
+            parent.slots.map(|slot| self.runtime.run_with_timeout(timeout, read_vote(slot)));
         let votes: Vec<_> = join_all(reads).await.into_iter().flatten().flatten().collect();
         if QuorumRule::DEFAULT.is_met(votes.iter().map(|(role, _)| *role))
             && let Some(split) = find_decided_split(votes.into_iter().map(|(_, vote)| vote))

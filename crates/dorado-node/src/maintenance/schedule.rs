@@ -110,7 +110,8 @@ impl Maintenance {
         loop {
             let now = self.runtime.now();
             let next_survey_time = task.state.lock().next_survey_time;
-            let takeover_time = next_survey_time.max(start + timeout) + takeover_delay;
+            let takeover_time = next_survey_time.max(start + timeout)
+                + self.ring.rpc.extend_for_lag(takeover_delay);
             if takeover_time <= now {
                 return;
             }

@@ -76,7 +76,7 @@ impl Maintenance {
         while result != PassResult::Complete {
             self.sleep_with_jitter(self.timing.repair_interval).await;
             suspension.wait_until_due(self, task, result).await;
-            let reports = self.survey_holders(task, None, None).await;
+            let reports = self.survey_holders(task).await;
             result = self.hand_off_fragments(task, &reports).await;
         }
     }

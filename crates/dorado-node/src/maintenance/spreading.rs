@@ -142,9 +142,11 @@ impl Maintenance {
                 // Other ranges may have chosen the same peer since.
                 let reservation = Some((task.range.rectangle.clone(), traffic.hot_slot_count));
                 let probe = self.ring.send_control(contact, ProbeTraffic { reservation });
-                if let Some(reply) = self.ring.rpc.await_briefly(probe).await
+                let replies = join(self.ring.rpc.await_briefly(probe), self.has_slow_disk(contact));
+                if let (Some(reply), has_slow_disk) = replies.await
                     && reply.traffic.hot_slot_count <= traffic.hot_slot_count
                     && let Some(index) = choose_slot(&reply)
+                    && (loads[index].has_slow_disk || !has_slow_disk)
                 {
                     return Some((index, contact, reply.load));
                 }

@@ -32,11 +32,17 @@ use crate::{
 pub struct SurveyPermits {
     leaders: Semaphore,
     others: Semaphore,
+    /// For repair, handoff and the other jobs.
+    jobs: Semaphore,
 }
 
 impl Default for SurveyPermits {
     fn default() -> SurveyPermits {
-        SurveyPermits { leaders: Semaphore::new(8), others: Semaphore::new(4) }
+        SurveyPermits {
+            leaders: Semaphore::new(8),
+            others: Semaphore::new(4),
+            jobs: Semaphore::new(8),
+        }
     }
 }
 
@@ -48,7 +54,12 @@ impl SurveyPermits {
 }
 
 impl Maintenance {
-    pub(super) async fn survey_holders(
+    /// Surveys the range for a job other than its leadership.
+    pub(super) async fn survey_holders(self: &Arc<Self>, task: &RangeTask) -> Reports {
+        self.run_survey(task, None, self.survey_permits.jobs.acquire().await.ok()).await
+    }
+
+    pub(super) async fn run_survey(
         self: &Arc<Self>,
         task: &RangeTask,
         leader_interval: Option<Duration>,

@@ -120,7 +120,7 @@ impl Suspension {
         let descriptor = &task.route.descriptor;
         let earlier_contacts = descriptor.list_fragment_sources().map(|holder| holder.contact);
         let probes = maintenance.ring.probe_candidates(earlier_contacts.collect()).await;
-        let reports = maintenance.survey_holders(task, None, None).await;
+        let reports = maintenance.survey_holders(task).await;
         let summarize_report = |contact, report: HolderReport| HolderState {
             contact,
             role: report.role,

@@ -36,7 +36,9 @@ use crate::{
 /// Why an attempt of Sync has ended early.
 enum SyncError {
     StoreFull,
-    /// Too few sources answered, or the store failed.
+    /// Too few sources answered in time.
+    NoQuorum,
+    /// The sources changed, or the store failed.
     Interrupted,
 }
 
@@ -71,6 +73,11 @@ impl Maintenance {
             delay = match error {
                 SyncError::StoreFull => (delay * 2).min(self.timing.max_repair_delay),
                 SyncError::Interrupted => self.timing.max_retry_delay,
+                SyncError::NoQuorum => {
+                    // This measures the slow holders, for which the next attempt waits.
+                    self.survey_holders(task).await;
+                    self.timing.max_retry_delay
+                }
             };
         }
         tracing::debug!(range = ?task.range, "synced");
@@ -107,11 +114,9 @@ impl Maintenance {
             let query = self.create_entry_query(task, interval);
             let mut omitted = SlotSet::EMPTY;
             let (answers, sources) = loop {
-                let operation = Operation::new(
-                    &self.ring.rpc,
-                    TrafficClass::Foreground,
-                    self.timing.sync_timeout,
-                );
+                let (descriptor, timeout) = (&task.route.descriptor, self.timing.sync_timeout);
+                let timeout = self.ring.extend_timeout(timeout, descriptor, SlotSet::ALL);
+                let operation = Operation::new(&self.ring.rpc, TrafficClass::Foreground, timeout);
                 let required = required_slots - omitted;
                 let read_page = self.compare_entries(
                     task,
@@ -121,7 +126,7 @@ impl Maintenance {
                     omitted,
                     &operation,
                 );
-                let answers = read_page.await.ok_or(SyncError::Interrupted)?;
+                let answers = read_page.await.ok_or(SyncError::NoQuorum)?;
                 // A demoted survivor may have deleted keys, and has acknowledged no write in this
                 // generation. Its entries are used only if the current survivors have lost theirs.
                 let current = answers.quorum - (stale_slots - answers.synced);
@@ -211,7 +216,7 @@ impl Maintenance {
                 break;
             }
         }
-        let reports = self.survey_holders(task, None, None).await;
+        let reports = self.survey_holders(task).await;
         let others = (SlotSet::ALL - excluded - omitted).into_iter();
         let expects_sources = QuorumRule::DEFAULT
             .is_met(others.filter_map(|index| Some(reports.0[index].as_ref()?.role)));

@@ -36,6 +36,8 @@ pub struct TaskState {
     pub delivered_count: usize,
     pub needs_new_epoch: bool,
     pub slow_writes: SlowWrites,
+    /// When a client's fragments last arrived, at this epoch or an earlier one.
+    pub last_store_time: Option<Instant>,
     /// The largest totals that any holder reported in this holder's last survey.
     pub largest_summary: Option<RegionSummary>,
     /// The keys at which this partition must split in order to merge with its sibling.
@@ -89,6 +91,8 @@ impl RangeTask {
             .clone()
             .for_each(|task| slow_writes.add_predecessor(&task.state.lock().slow_writes, now));
         let previous_state = predecessors.clone().map(|task| task.state.lock().fill_state).min();
+        let last_store_time =
+            predecessors.clone().filter_map(|task| task.state.lock().last_store_time).max();
         let silences = predecessors.clone().find_map(|task| {
             let mut silences = task.state.lock().silences.clone()?;
             silences.handle_new_epoch(&task.route.descriptor, &piece.value.region.descriptor);
@@ -140,6 +144,7 @@ impl RangeTask {
                 delivered_count: 0,
                 needs_new_epoch: false,
                 slow_writes,
+                last_store_time,
                 largest_summary: None,
                 sibling_bounds: Vec::new(),
                 requested_closure: None,

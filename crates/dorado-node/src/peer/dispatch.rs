@@ -131,6 +131,10 @@ async fn dispatch_peer_request(peer: &Peer, request: PeerRequest) -> Outcome<Byt
 
         R::Probe(body) => serve_now(body, |body| Ok(holder.handle_probe(body))),
         R::ProbeTraffic(body) => serve_now(body, |body| Ok(holder.handle_probe_traffic(body))),
+        R::MeasureSync(body) => {
+            let latency = Box::pin(holder.measure_sync_latency()).await;
+            serve_now(body, |_| latency)
+        }
         R::ReadVote(body) => serve_now(body, |body| Ok(holder.regions.read_vote(&body.0))),
         R::FindUnlistedReplicas(body) => {
             serve_now(body, |body| holder.regions.handle_find_unlisted(body))
@@ -197,6 +201,7 @@ fn dispatch_range_request(
         R::ReserveQuota(body) => serve_now(body, |body| holder.handle_reserve_quota(range, body)),
         R::StoreFragments(body) => {
             let is_overrun = holder.admit_fragments(range, &body)?;
+            maintenance.record_store(range);
             maintenance.postpone_garbage_collection(range, body.rows.0.len());
             serve_request(body, |body| {
                 let Reply { value: promises, sequence } =

@@ -337,7 +337,10 @@ impl Ring {
                 }
                 std::future::pending::<()>().await;
             };
-            runtime.run_with_timeout(runtime.add_jitter(tick_interval), finish_exchanges).await;
+            let interval = runtime.add_jitter(tick_interval);
+            let deadline = runtime.now() + interval;
+            runtime.run_with_timeout(interval, finish_exchanges).await;
+            gossiper.ring.rpc.slowdown_meter.lock().handle_timer(deadline, runtime.now());
         }
     }
 

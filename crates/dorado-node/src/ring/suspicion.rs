@@ -1,5 +1,7 @@
 //! Combines the failure detector's own evidence with the deaths that gossip reports.
 
+use std::time::Duration;
+
 use dorado_core::{Descriptor, PeerId, SlotSet, peer_health::Suspicion, survey::choose_leader};
 
 use super::Ring;
@@ -23,6 +25,17 @@ impl Ring {
     pub fn get_responsive_slots(&self, descriptor: &Descriptor) -> SlotSet {
         let health = self.rpc.get_health();
         SlotSet::from_predicate(|index| health.is_responsive(descriptor.slots[index].contact.id))
+    }
+
+    /// Returns `timeout`, extended for this peer's lag and for the late answers of the holders of `slots`.
+    pub fn extend_timeout(
+        &self,
+        timeout: Duration,
+        descriptor: &Descriptor,
+        slots: SlotSet,
+    ) -> Duration {
+        let peers = slots.into_iter().map(|index| descriptor.slots[index].contact.id);
+        self.rpc.slowdown_meter.lock().extend_timeout(timeout, peers)
     }
 
     /// Returns the slot that leads the range if the unsuspected holders are all alive.

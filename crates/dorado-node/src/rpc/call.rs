@@ -139,9 +139,12 @@ impl Rpc {
             match (destination.peer, &result) {
                 (None, _) | (_, Err(RpcError::Transport(CallError::Refused(_)))) => {}
                 (Some(id), _) if id == rpc.peer_id => {}
-                (Some(id), Err(RpcError::Transport(_))) => {
-                    rpc.update_health(|health, now| health.handle_failure(id, start, now));
-                }
+                (Some(id), Err(RpcError::Transport(error))) => rpc.update_health(|health, now| {
+                    health.handle_failure(id, start, now);
+                    if matches!(error, CallError::Absent(_)) {
+                        health.handle_absence(id);
+                    }
+                }),
                 (Some(id), _) => rpc.update_health(|health, now| health.handle_answer(id, now)),
             }
             result
@@ -159,6 +162,7 @@ impl Rpc {
 
     /// Returns the response to `call` if it arrives within the timeout of an optional call.
     pub async fn await_briefly<T>(&self, call: BoxFuture<'_, Result<T, RpcError>>) -> Option<T> {
-        self.runtime.run_with_timeout(self.timing.optional_call_timeout, call).await?.ok()
+        let timeout = self.extend_for_lag(self.timing.optional_call_timeout);
+        self.runtime.run_with_timeout(timeout, call).await?.ok()
     }
 }

@@ -196,6 +196,7 @@ define_requests!(PeerRequest {
     FetchBlock -> BlockFragments,
     ArchiveRows -> (),
     StoreArchive -> (),
+    MeasureSync -> Duration,
 });
 
 define_requests!(RangeRequest {
@@ -757,6 +758,10 @@ pub struct Survey {
     pub health: RangeHealth,
     pub log_position: Option<ShownPosition>,
 }
+
+/// Asks a peer to commit an empty batch, and to return how long each sync took.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct MeasureSync;
 
 /// Asks the range's leader to survey it soon.
 #[derive(Debug, Serialize, Deserialize)]

@@ -20,7 +20,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use dorado_core::{Contact, PeerId, peer_health::PeerHealth, timing::Timing};
+use dorado_core::{
+    Contact, PeerId, peer_health::PeerHealth, slowdown::SlowdownMeter, timing::Timing,
+};
 use dorado_net::{
     CallError, KeyId, PathKind, REVOKED_REASON, ResponseEncoder, RevocationSet, TrafficCounters,
     Transport,
@@ -50,6 +52,8 @@ pub struct Rpc {
     pub runtime: Arc<dyn Runtime>,
     pub timing: Arc<Timing>,
     pub sent_bytes: sent_bytes::SentBytes,
+    /// No other lock is taken while it is locked.
+    pub slowdown_meter: Mutex<SlowdownMeter>,
     transport: Arc<dyn Transport>,
     health: Mutex<PeerHealth>,
     revocation_refusal: Mutex<Option<(SocketAddr, CallError, u64)>>,
@@ -71,6 +75,7 @@ impl Rpc {
             transport: environment.transport.clone(),
             health: Mutex::new(PeerHealth::new(timing.clone())),
             sent_bytes: Default::default(),
+            slowdown_meter: Mutex::new(SlowdownMeter::new(timing.clone())),
             revocation_refusal: Mutex::default(),
             revocations,
             timing,
@@ -94,6 +99,16 @@ impl Rpc {
                 local_peer.handle_new_suspect(suspect);
             }
         }
+    }
+
+    /// Returns the factor by which this peer's lag extends its timeouts. It is 1 without lag.
+    pub fn get_slowdown(&self) -> f64 {
+        self.slowdown_meter.lock().get_slowdown()
+    }
+
+    /// Returns `duration` times [`Rpc::get_slowdown`].
+    pub fn extend_for_lag(&self, duration: std::time::Duration) -> std::time::Duration {
+        duration.mul_f64(self.get_slowdown())
     }
 
     pub fn get_advertised_address(&self) -> Option<SocketAddr> {

@@ -148,7 +148,7 @@ impl Operation {
 
     /// Returns an operation for maintenance.
     pub fn for_maintenance(rpc: &Rpc, class: TrafficClass) -> Operation {
-        Operation::new(rpc, class, rpc.timing.maintenance_timeout)
+        Operation::new(rpc, class, rpc.extend_for_lag(rpc.timing.maintenance_timeout))
     }
 
     /// Returns how long a step may still wait without progress, and return before the timeout.

@@ -25,7 +25,7 @@ use linearizability::{KeyHistory, Observation};
 pub use loss::check_loss_recovery;
 pub use progress::{
     SteadyLoad, check_idle_traffic, check_leave, check_repair_under_load,
-    check_repair_without_sources,
+    check_repair_without_sources, check_slow_peers,
 };
 pub use recovery::check_recovery;
 pub(crate) use retention::check_cutoffs_permitted;

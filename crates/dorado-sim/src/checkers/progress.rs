@@ -12,7 +12,7 @@ use dorado_node::Write;
 use dorado_storage::MemoryFileSystem;
 
 use super::{check_recovery, recovery::Recovery};
-use crate::{Cluster, CrashKind, LinkOptions, Violation, ViolationKind};
+use crate::{Cluster, CrashKind, LinkOptions, Slowness, Violation, ViolationKind};
 
 /// The writes of a steady load in each failure timeout.
 const WRITES_PER_TIMEOUT: u32 = 4;
@@ -26,6 +26,8 @@ const SHARED_KEY_INTERVAL: usize = 16;
 const IDLE_TIMEOUT_COUNT: u32 = 8;
 /// The failure timeouts by which a merge extends the wait for idleness.
 const MERGE_TIMEOUT_COUNT: u32 = 20;
+/// The failure timeouts for which slow peers get a load.
+const SLOW_LOAD_TIMEOUT_COUNT: u32 = 30;
 
 /// A kind of write that a client repeats.
 #[derive(Clone, Copy, Debug)]
@@ -136,6 +138,25 @@ pub async fn check_repair_without_sources(
     stopped_holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
     check_idle_traffic(cluster, timeout).await?;
     stopped_holders.into_iter().for_each(|peer| cluster.start_peer(peer));
+    check_recovery(cluster, timeout).await
+}
+
+/// Makes `peers` slow under a load. Checks that maintenance falls idle after that load, and that the cluster
+/// then recovers. Disks stay slow until it is idle, whereas CPUs are slow only during the load. Each step
+/// has `timeout`.
+pub async fn check_slow_peers(
+    cluster: &Cluster,
+    peers: &[usize],
+    slowness: Slowness,
+    timeout: Duration,
+) -> Result<(), Violation> {
+    check_idle_traffic(cluster, timeout).await?;
+    cluster.set_slowness(peers, slowness);
+    let duration = cluster.get_options().failure_timeout * SLOW_LOAD_TIMEOUT_COUNT;
+    SteadyLoad::Appends.run_during(cluster, &["slow".into()], cluster.sleep(duration)).await;
+    cluster.set_slowness(peers, Slowness { poll_duration: Duration::ZERO, ..slowness });
+    check_idle_traffic(cluster, timeout).await?;
+    cluster.set_slowness(peers, Slowness::default());
     check_recovery(cluster, timeout).await
 }
 

@@ -8,7 +8,7 @@ use dorado_storage::{File, FileSystem, MemoryFileSystem, StoreError};
 
 use super::{Cluster, Peer};
 use crate::{
-    LinkOptions, Process, ProcessOptions, Random, Violation, ViolationKind,
+    LinkOptions, Process, ProcessOptions, Random, Slowness, Violation, ViolationKind,
     checkers::{check_store_opens, read_stored_row},
     network::get_host_address,
 };
@@ -63,6 +63,7 @@ impl Cluster {
             has_replaced_disk: false,
             is_corrupted: false,
             last_store_failure: None,
+            slowness: Slowness::default(),
         });
         self.start_peer(peer);
         peer
@@ -132,6 +133,7 @@ impl Cluster {
             max_disk_delay: options.max_disk_delay,
         };
         let process = Process::new(&self.0.executor, random.fork_stream(), process_options);
+        process.set_slowness(self.update_peer(peer, |peer| peer.slowness));
         let mut config = NodeConfig::new(contact, self.0.root_key.get_public_key());
         config.failure_timeout = options.failure_timeout;
         config.scrub_interval = options.failure_timeout * SCRUB_TIMEOUT_COUNT;
@@ -334,6 +336,15 @@ impl Cluster {
         self.update_peer(peer, |peer| peer.has_disk_fault = true);
         if let Some(process) = self.get_process(peer) {
             process.stall_disk(job_count, duration);
+        }
+    }
+
+    /// Sets the speed of the disk and of the CPU of each of `peers`, also for its later processes.
+    pub fn set_slowness(&self, peers: &[usize], slowness: Slowness) {
+        tracing::info!("{slowness:?} for {peers:?}");
+        for &peer in peers {
+            self.update_peer(peer, |peer| peer.slowness = slowness);
+            self.get_process(peer).inspect(|process| process.set_slowness(slowness));
         }
     }
 

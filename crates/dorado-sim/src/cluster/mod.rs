@@ -33,7 +33,7 @@ pub use scenario::{Report, run_scenario};
 
 use crate::{
     DescriptorChecker, Executor, History, Message, Network, Process, ProcessOptions, Random,
-    Violation, ViolationKind,
+    Slowness, Violation, ViolationKind,
     messages::{PeerRequest, Publish, RangeRequest, Request},
     network::{find_host_index, get_host_address},
 };
@@ -125,6 +125,7 @@ struct Peer {
     is_corrupted: bool,
     /// The last failure that its running process reported.
     last_store_failure: Option<StoreError>,
+    slowness: Slowness,
 }
 
 impl Cluster {

@@ -25,7 +25,7 @@ use std::{
 
 use parking_lot::Mutex;
 use process::Task;
-pub use process::{Process, ProcessOptions};
+pub use process::{Process, ProcessOptions, Slowness};
 use slab::Slab;
 
 use crate::{Random, Violation, ViolationKind, trace};
@@ -162,7 +162,7 @@ impl Executor {
     fn run_step(&self) -> Result<(), Violation> {
         let step = self.queues.lock().pop_step();
         match step {
-            Some(Step::Task(task)) => task.poll_future(),
+            Some(Step::Task(task)) => task.run_when_due(),
             Some(Step::Event(time_ns, callback)) => {
                 self.now_ns.store(time_ns, Relaxed);
                 trace::set_context(time_ns, None);

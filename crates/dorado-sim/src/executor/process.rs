@@ -5,7 +5,7 @@
 //! executor, so a clock jump or a cancelled timer costs nothing in the global queue.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     mem,
     pin::Pin,
     sync::{
@@ -43,6 +43,15 @@ pub struct ProcessOptions {
     pub max_disk_delay: Duration,
 }
 
+/// The lasting slowness of a machine. The default has none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Slowness {
+    /// The mean time that each commit of the store takes. One takes 0.5 to 1.5 times as long.
+    pub commit_latency: Duration,
+    /// The CPU time of each poll of a task. The ready tasks wait in a queue meanwhile.
+    pub poll_duration: Duration,
+}
+
 /// A handle to a simulated process.
 #[derive(Clone)]
 pub struct Process(Arc<Shared>);
@@ -75,6 +84,11 @@ struct State {
     is_running_job: bool,
     /// The time before which the next blocking job that another one spawns does not run.
     nested_stall_end: Option<Instant>,
+    slowness: Slowness,
+    /// True during a deferred job. The store spawns its commits, and no other blocking job, from one.
+    is_running_deferred_job: bool,
+    /// The tasks that wait for a slow CPU. An event is scheduled for the first.
+    run_queue: VecDeque<Arc<Task>>,
 }
 
 pub(super) struct Task {
@@ -98,7 +112,20 @@ impl Wake for Task {
 }
 
 impl Task {
-    pub(super) fn poll_future(self: Arc<Self>) {
+    /// Polls the task, or queues it if the CPU of its process is slow.
+    pub(super) fn run_when_due(self: Arc<Self>) {
+        let mut state = self.process.0.state.lock();
+        if state.slowness.poll_duration.is_zero() {
+            drop(state);
+            return self.poll_future();
+        }
+        state.run_queue.push_back(self.clone());
+        if state.run_queue.len() == 1 {
+            self.process.schedule_queued_task(&state);
+        }
+    }
+
+    fn poll_future(self: Arc<Self>) {
         let process = &self.process;
         if process.is_paused() {
             return process.0.state.lock().suspended_tasks.push(self.clone());
@@ -138,6 +165,9 @@ impl Process {
                 disk_stall_end: Instant::ZERO,
                 is_running_job: false,
                 nested_stall_end: None,
+                slowness: Slowness::default(),
+                is_running_deferred_job: false,
+                run_queue: VecDeque::new(),
             }),
         }))
     }
@@ -164,6 +194,7 @@ impl Process {
         let mut state = self.0.state.lock();
         let tasks = mem::take(&mut state.tasks);
         let _discarded = (mem::take(&mut state.suspended_tasks), mem::take(&mut state.timers));
+        let _queued = mem::take(&mut state.run_queue);
         drop(state);
         for (_, task) in tasks {
             let _future = task.future.lock().take();
@@ -191,6 +222,32 @@ impl Process {
     /// Like [`Process::stall_disk`], for the next blocking job that another one spawns.
     pub fn stall_nested_job(&self, duration: Duration) {
         self.0.state.lock().nested_stall_end = Some(self.now() + duration);
+    }
+
+    /// Sets the speed of the disk and of the CPU from now on.
+    pub fn set_slowness(&self, slowness: Slowness) {
+        self.0.state.lock().slowness = slowness;
+    }
+
+    /// Returns how long a task that becomes ready now waits for the CPU.
+    pub(crate) fn get_queue_delay(&self) -> Duration {
+        let state = self.0.state.lock();
+        state.slowness.poll_duration * state.run_queue.len() as u32
+    }
+
+    fn schedule_queued_task(&self, state: &State) {
+        let executor = &self.0.executor;
+        let time_ns = executor.get_time_ns() + state.slowness.poll_duration.as_nanos() as u64;
+        let process = self.clone();
+        executor.schedule_event(time_ns, move || {
+            let mut state = process.0.state.lock();
+            let Some(task) = state.run_queue.pop_front() else { return };
+            if !state.run_queue.is_empty() {
+                process.schedule_queued_task(&state);
+            }
+            drop(state);
+            task.poll_future();
+        });
     }
 
     /// Moves the process's clock forward by `duration`.
@@ -276,6 +333,10 @@ impl Runtime for Process {
         let max_delay = self.0.options.max_disk_delay;
         let mut state = self.0.state.lock();
         let mut delay = state.random.generate_skewed_duration(max_delay);
+        let latency = state.slowness.commit_latency;
+        if state.is_running_deferred_job && !latency.is_zero() {
+            delay += latency / 2 + state.random.generate_duration(latency);
+        }
         if state.stalled_job_count > 0 {
             state.stalled_job_count -= 1;
             delay += state.disk_stall_end.saturating_sub(self.now());
@@ -293,6 +354,12 @@ impl Runtime for Process {
             job();
             process.0.state.lock().is_running_job = false;
         });
+    }
+
+    fn defer_job(&self, job: Box<dyn FnOnce() + Send>) {
+        self.0.state.lock().is_running_deferred_job = true;
+        job();
+        self.0.state.lock().is_running_deferred_job = false;
     }
 
     fn generate_u64(&self) -> u64 {

@@ -247,8 +247,12 @@ impl Network {
         let State { calls, hosts, faults, .. } = state;
         let expired_calls = calls.extract_if(|_, call| {
             let listener = hosts[call.target].listener.as_ref();
+            let answers_pings = |process: &Process| {
+                !process.is_paused()
+                    && process.get_queue_delay() < Duration::from_nanos(self.silence_timeout_ns)
+            };
             if !call.is_lost
-                && listener.is_some_and(|listener| !listener.process.is_paused())
+                && listener.is_some_and(|listener| answers_pings(&listener.process))
                 && !faults.is_blocked(call.source, call.target)
                 && !faults.is_blocked(call.target, call.source)
             {

@@ -28,9 +28,9 @@ use parking_lot::Mutex;
 use plan::{ExcessLoss, FinalCheck, Plan};
 
 use crate::{
-    Cluster, CrashKind, Process, Random, Report, Violation, check_full_network, check_idle_traffic,
-    check_leave, check_loss_recovery, check_recovery, check_repair_under_load,
-    check_repair_without_sources, check_spares, run_scenario,
+    Cluster, CrashKind, Process, Random, Report, Slowness, Violation, check_full_network,
+    check_idle_traffic, check_leave, check_loss_recovery, check_recovery, check_repair_under_load,
+    check_repair_without_sources, check_slow_peers, check_spares, run_scenario,
 };
 
 /// Failure timeouts within which the cluster must recover.
@@ -81,8 +81,13 @@ async fn run_plan(cluster: &Cluster, plan: &Plan) -> Result<(), Violation> {
     let take_snapshot = |peer| (cluster.get_contact(peer), cluster.snapshot_disk(peer));
     shared.first_snapshots.lock().extend((0..plan.peer_count).map(take_snapshot));
     let recovery_timeout = plan.failure_timeout * RECOVERY_TIMEOUT_COUNT;
+    let slow_peers = plan.slow_peers.map(|(slowness, share)| {
+        let count = (plan.peer_count as f64 * share) as usize;
+        (random.sample_items((0..plan.peer_count).collect(), count), slowness)
+    });
     for round_number in 1..=plan.round_count {
         tracing::info!("round {round_number} begins");
+        slow_peers.iter().for_each(|(peers, slowness)| cluster.set_slowness(peers, *slowness));
         let round = Arc::new(Round {
             cluster: cluster.clone(),
             plan: plan.clone(),
@@ -110,6 +115,7 @@ async fn run_plan(cluster: &Cluster, plan: &Plan) -> Result<(), Violation> {
             None => {}
         }
         cluster.sleep(plan.round_duration).await;
+        slow_peers.iter().for_each(|(peers, _)| cluster.set_slowness(peers, Slowness::default()));
         round.stop_faults(&mut random, exceeds_budget);
         if exceeds_budget {
             cluster.sleep(random.generate_duration(10 * plan.failure_timeout)).await;
@@ -131,6 +137,10 @@ async fn run_plan(cluster: &Cluster, plan: &Plan) -> Result<(), Violation> {
             }
             cluster.add_to_counter("run.recoveries", 1);
         }
+    }
+    if let Some((peers, slowness)) = slow_peers.filter(|_| plan.excess_loss.is_none()) {
+        cluster.add_to_counter("run.slow_phases", 1);
+        check_slow_peers(cluster, &peers, slowness, recovery_timeout).await?;
     }
     if let Some(check) = plan.final_check {
         run_final_check(cluster, check, recovery_timeout).await?;

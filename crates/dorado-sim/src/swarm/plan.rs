@@ -9,7 +9,7 @@ use dorado_core::{hotspot::HotspotPolicy, traffic::REQUEST_BYTES};
 use dorado_storage::StoreOptions;
 
 use super::{faults::Fault, hot_workload::HOT_REQUEST_COUNT, workload::Operation};
-use crate::{ClusterOptions, Fill, LinkOptions, Random, SteadyLoad};
+use crate::{ClusterOptions, Fill, LinkOptions, Random, Slowness, SteadyLoad};
 
 /// The least storage limit that the product accepts.
 const FULL_NETWORK_LIMIT_BYTES: u64 = 1_000_000;
@@ -77,6 +77,8 @@ pub(super) struct Plan {
     /// True if an operator signs retention policies, under which readings expire.
     pub(super) has_retention: bool,
     wall_clock_errors_s: Vec<i64>,
+    /// The slowness of some machines during the rounds and in a phase after them, and their share.
+    pub(super) slow_peers: Option<(Slowness, f64)>,
 }
 
 fn generate_weights<T: Copy>(
@@ -100,6 +102,16 @@ fn generate_store_options(random: &mut Random) -> StoreOptions {
         max_inline_bytes: random.choose_item(&[0, 16, 64, 1024]),
         ..options
     }
+}
+
+/// Draws a slow disk or a slow CPU. The slowest commit stays under the 2 failure timeouts of a hung disk.
+fn generate_slowness(random: &mut Random, failure_timeout: Duration) -> Slowness {
+    let mut slowness = Slowness::default();
+    match random.generate_bool(0.5) {
+        true => slowness.commit_latency = failure_timeout * random.choose_item(&[2, 6, 12]) / 10,
+        false => slowness.poll_duration = failure_timeout / random.choose_item(&[100, 300, 1000]),
+    }
+    slowness
 }
 
 impl Plan {
@@ -179,6 +191,7 @@ impl Plan {
             final_check: None,
             has_retention: false,
             wall_clock_errors_s: Vec::new(),
+            slow_peers: None,
         };
         plan.add_final_check(random);
         // A steady load, a final check and that of a declared loss expect every key to stay writable.
@@ -189,6 +202,9 @@ impl Plan {
         if plan.has_retention {
             plan.wall_clock_errors_s = super::retention::generate_clock_errors_s(random);
         }
+        plan.slow_peers = random.generate_bool(0.15).then(|| {
+            (generate_slowness(random, failure_timeout), random.choose_item(&[0.33, 1.0]))
+        });
         plan
     }
 

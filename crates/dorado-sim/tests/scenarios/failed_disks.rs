@@ -85,6 +85,25 @@ fn holder_with_a_hung_disk_is_replaced() {
     }
 }
 
+/// With fewer than 9 synced sources, Sync needs the answer of every holder that has not failed.
+#[test]
+fn hung_disk_does_not_block_the_sync_of_restarted_holders() {
+    run_without_scrub(14, async |cluster, holders| {
+        let version = put_value(cluster, holders[1], KEY).await;
+        cluster.stall_disk(holders[5], u64::MAX, 400 * FAILURE_TIMEOUT);
+        restart_peers(cluster, &holders[8..]);
+        let are_synced = || {
+            let descriptor = get_descriptor(cluster);
+            descriptor.slots[8..].iter().all(|slot| {
+                slot.is_recorded_synced() && slot.entry_epoch > descriptor.slots[0].entry_epoch
+            })
+        };
+        assert!(cluster.wait_until(40 * FAILURE_TIMEOUT, are_synced).await, "Sync is blocked");
+        assert_eq!(get_version(cluster, holders[1]).await, Ok(Some(version)));
+        cluster.sleep(400 * FAILURE_TIMEOUT).await;
+    });
+}
+
 /// A commit takes less than the 2 failure timeouts of a hang, but more than the default timeout of a put.
 #[test]
 fn put_succeeds_although_three_holders_have_slow_disks() {
@@ -105,7 +124,6 @@ fn put_succeeds_although_three_holders_have_slow_disks() {
 
 /// The peers notice at different times that their disks have become slow, or fast again.
 #[test]
-#[should_panic(expected = "a slot has moved to an equal disk")]
 fn no_slot_moves_when_all_disks_are_slow_at_once() {
     run_without_scrub(17, async |cluster, holders| {
         for _ in 0..10 {

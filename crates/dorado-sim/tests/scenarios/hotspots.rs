@@ -106,14 +106,11 @@ fn append_point_is_partitioned_and_merges_when_it_cools() {
 }
 
 /// With this seed, two partitions turn hot and cold in alternation.
-const ALTERNATING_ACTIVITY_SEED: u64 = 8;
+const ALTERNATING_ACTIVITY_SEED: u64 = 86;
 
 #[test]
 fn partitions_merge_when_a_key_divides_their_remaining_load() {
-    // The next test runs that seed.
-    if get_seed() != ALTERNATING_ACTIVITY_SEED {
-        assert_partitions_merge_under_divided_load();
-    }
+    assert_partitions_merge_under_divided_load();
 }
 
 #[test]

@@ -57,6 +57,7 @@ mod return_cost;
 mod revocation_checks;
 mod ring;
 mod scrub;
+mod slow_peers;
 mod spare_holder;
 mod spare_recovery;
 mod spares;

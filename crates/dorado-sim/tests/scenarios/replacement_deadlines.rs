@@ -26,10 +26,8 @@ fn holder_that_answers_no_survey_is_replaced_although_epochs_keep_changing() {
     run_on_range(16, async |cluster, holders, _| {
         let failed = holders[7];
         cluster.get_network().add_filter(move |message| match message.decode_range_request() {
-            // Later than a survey waits, and sooner than the transport gives up.
-            Some(RangeRequest::Survey(_)) if message.target == failed => {
-                Verdict::Delay(FAILURE_TIMEOUT * 5 / 4)
-            }
+            // A refusal, as after a disk failure, raises no suspicion.
+            Some(RangeRequest::Survey(_)) if message.target == failed => Verdict::Unsupported,
             _ => Verdict::Deliver,
         });
         for _ in 0..6 {

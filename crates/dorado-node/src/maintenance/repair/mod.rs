@@ -273,7 +273,7 @@ impl Maintenance {
                 ..Deficit::default()
             };
         }
-        Deficit::from_reports(&self.survey_holders(job.task, None, None).await, job.slot_index)
+        Deficit::from_reports(&self.survey_holders(job.task).await, job.slot_index)
     }
 }
 

@@ -150,6 +150,8 @@ impl Maintenance {
         rows: &[(Key, Entry)],
         slots: SlotSet,
     ) -> Vec<SlotSet> {
+        let timeout =
+            self.ring.extend_timeout(self.timing.failure_timeout, &task.route.descriptor, slots);
         let offer_rows = async |index: usize| {
             let fragments =
                 rows.iter().map(|(key, entry)| (key.clone(), entry.version.write_id)).collect();
@@ -159,10 +161,7 @@ impl Maintenance {
                 OfferFragments { fragments, is_handoff: false },
                 TrafficClass::Foreground,
             );
-            (
-                index,
-                self.runtime.run_with_timeout(self.timing.failure_timeout, offer).await.flatten(),
-            )
+            (index, self.runtime.run_with_timeout(timeout, offer).await.flatten())
         };
         let mut lacking_slots = vec![SlotSet::EMPTY; rows.len()];
         for (index, row_indexes) in join_all(slots.into_iter().map(offer_rows)).await {

@@ -79,7 +79,7 @@ impl Maintenance {
             let last_update_time = task.state.lock().last_update_time;
             let is_recent = |time| self.runtime.now() < time + self.timing.spare_contact_timeout;
             if !last_update_time.is_some_and(is_recent) {
-                let reports = self.survey_holders(task, None, None).await;
+                let reports = self.survey_holders(task).await;
                 if reports.get_slots_with_role(Role::Unsynced).len() < PAXOS_QUORUM {
                     self.ring.start_refresh(&task.route);
                 }

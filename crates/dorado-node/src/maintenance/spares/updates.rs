@@ -189,7 +189,8 @@ impl Maintenance {
     fn has_exceeded_grace(&self, spare: &SpareState) -> bool {
         let earlier_start = self.ring.rpc.get_health().get_failure_start(spare.contact.id);
         let mut starts = spare.failure_start.into_iter().chain(earlier_start);
-        starts.any(|start| self.runtime.now() >= start + self.timing.spare_grace)
+        let grace = self.ring.rpc.extend_for_lag(self.timing.spare_grace);
+        starts.any(|start| self.runtime.now() >= start + grace)
     }
 
     async fn send_changed_rows(self: &Arc<Self>, task: &RangeTask, spares: &mut [&mut SpareState]) {
