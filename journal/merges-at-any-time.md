@@ -54,6 +54,13 @@ The first run of the complete model did not end, and took 46 GB: spares that com
 - A backup undoes a delete whose tombstone was purged before the loss. No disk has that delete, and an absent key may never have existed.
 - After two losses, a backup stays if the second generation has released the key.
 
+An import also writes a key that its range knows as deleted, and that write stays. Otherwise no import could undo a delete.
+
+## Real processes
+
+A driver made random losses of 6 to 14 holders and 0 to 14 spares among 28 peers. It followed the guide after each group of returning peers, with
+imports, writes, interrupted commands and leaves between them. Its only findings were those imports of deleted keys.
+
 ## Costs
 
 - The wire version is 7. The records of d77054e3 have no holders, so their values need `accept-restore --force`. That release refuses a store with a new record.

@@ -46,6 +46,8 @@ enum Rule {
     NameSupersededGenerations,
     RecordOrigins,
     MergeAfterClosure,
+    /// An assumption, which no code enforces.
+    NoReleaseDuringMerge,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -471,7 +473,10 @@ impl ArchiveModel {
             // Holders are assumed not to return and be released between the read and the write of a late merge,
             // or of a merge in another generation.
             (Action::Release, _)
-                if state.pending_merge.is_some_and(|x| x.base.is_some() || x.index != index) =>
+                if self.has_rule(Rule::NoReleaseDuringMerge)
+                    && state
+                        .pending_merge
+                        .is_some_and(|x| x.base.is_some() || x.index != index) =>
             {
                 return None;
             }
@@ -636,4 +641,11 @@ fn each_omitted_rule_has_a_counterexample() {
         cases.map(|(rule, _)| (rule, find_property(rule))),
         cases.map(|(rule, expected)| (rule, Some(expected)))
     );
+}
+
+#[test]
+#[should_panic(expected = "violated: a read undoes no put or delete")]
+fn acceptance_that_overlaps_the_merge_of_returning_holders_undoes_no_delete() {
+    let report = run_model(2, 2, Some(Rule::NoReleaseDuringMerge));
+    assert!(report.counterexample.is_none(), "{report}");
 }

@@ -279,3 +279,35 @@ impl ArchivedKey<'_> {
         redundant.into_iter().map(|(generation, entry, _)| (generation, entry.version)).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Contact, Incarnation, PeerId, Rectangle};
+
+    #[test]
+    fn value_is_not_merged_into_the_span_of_purged_tombstones() {
+        let holder = (Contact { id: PeerId([0; 16]), address: ([0; 4], 0).into() }, Incarnation(1));
+        let descriptor = Descriptor {
+            has_open_loss: false,
+            ..Descriptor::start_generation(Rectangle::default(), 1, [holder; 14])
+        };
+        let entry = Entry::new(Version { counter: 1, write_id: WriteId(7) }, Some(b"value"));
+        let archived = ArchivedReplica {
+            evidence: HolderEvidence::COMPLETE,
+            entry: Some(entry),
+            ..Default::default()
+        };
+        for (may_be_purged, expected) in [(false, Some(MergeStep::Copy(entry))), (true, None)] {
+            let replicas =
+                &[archived, ArchivedReplica { generation: 1, may_be_purged, ..Default::default() }];
+            let key = ArchivedKey {
+                replicas,
+                current: None,
+                descriptor: &descriptor,
+                accepts_unconfirmed: true,
+            };
+            assert_eq!(key.plan_merge(|_| true), expected);
+        }
+    }
+}
