@@ -159,3 +159,14 @@ fn table_needs_no_blocking_thread_of_the_store() {
         check_tables(&cluster.peers[0].serve_with_limits(Default::default()).await, "").await;
     });
 }
+
+/// A known issue: the null cells of one wide reading count toward the limit of the table.
+#[tokio::test]
+#[should_panic(expected = "has at most 33554432 bytes")]
+async fn wide_reading_leaves_room_for_the_rows_of_others() {
+    let cluster = Cluster::start().await;
+    let client = &cluster.get_client(0);
+    write_readings(client, "a", 1, vec![encode_fields(0..2048)]).await;
+    write_readings(client, "z", 1, vec![r#"{"$v":1,"tempf[degF]":41}"#.into(); 2500]).await;
+    check_tables(client, "").await;
+}

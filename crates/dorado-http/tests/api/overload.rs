@@ -204,18 +204,18 @@ async fn only_an_operator_uses_the_budget_of_surveys() {
     }
 }
 
-#[tokio::test]
-async fn stalled_bodies_of_one_credential_leave_room_for_others() {
+/// Checks that a station can write and read while each of `scopes` stalls as many bodies as it can.
+async fn check_stalled_bodies(scopes: &[Scope], route: &str) {
     let cluster = Cluster::start().await;
     let limits =
         ServerLimits { max_buffered_bytes: 1 << 20, max_read_bytes: 1 << 20, ..Default::default() };
+    let address = cluster.peers[0].serve_with_limits(limits).await.get_address();
     let other = cluster.root_key.issue_credential(Scope::Station("b".into())).to_token();
-    for (scope, route) in [(Scope::Station("a".into()), "batch"), (Scope::Reader, "bases")] {
-        let address = cluster.peers[0].serve_with_limits(limits).await.get_address();
-        let client = Client::new(address, other.clone()).with_timeout(LONG_TIMEOUT);
-        let token = cluster.root_key.issue_credential(scope).to_token();
-        let (request_line, mut connections) =
-            (format!("POST /v1/{route}?timeout_ms=3600000"), Vec::new());
+    let client = Client::new(address, other).with_timeout(LONG_TIMEOUT);
+    let (request_line, mut connections) =
+        (format!("POST /v1/{route}?timeout_ms=3600000"), Vec::new());
+    for scope in scopes {
+        let token = cluster.root_key.issue_credential(scope.clone()).to_token();
         for _ in 0..16 {
             let mut connection = Connection::open(&client).await;
             let headers = ["Content-Length: 65536", "Expect: 100-continue"];
@@ -223,7 +223,20 @@ async fn stalled_bodies_of_one_credential_leave_room_for_others() {
             connection.read_status().await;
             connections.push(connection);
         }
-        client.put("b/key", "value").await.unwrap();
-        assert_eq!(client.get("b/key").await.unwrap().unwrap().value, "value");
     }
+    client.put("b/key", "value").await.unwrap();
+    assert_eq!(client.get("b/key").await.unwrap().unwrap().value, "value");
+}
+
+#[tokio::test]
+async fn stalled_bodies_of_one_credential_leave_room_for_others() {
+    check_stalled_bodies(&[Scope::Station("a".into())], "batch").await;
+    check_stalled_bodies(&[Scope::Reader], "bases").await;
+}
+
+/// A known issue: each station's share is half of the budget.
+#[tokio::test]
+#[should_panic(expected = "overloaded")]
+async fn stalled_bodies_of_two_stations_leave_room_for_others() {
+    check_stalled_bodies(&["a", "c"].map(|station| Scope::Station(station.into())), "batch").await;
 }
