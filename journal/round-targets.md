@@ -91,7 +91,7 @@ Without etcd, c30ed86 gave 3,983 and 5,194 for the mixes, and 1,270 and 1,140 fo
 | --- | --- | --- |
 | After 15% of 200 peers fail at once, each range with 6 holders takes writes within 30 s | No valid run. A range still needs 9 of its holders. | Missed |
 | The model: under 0.02% of the ranges stopped, and under 0.01 lost a year | [1.2%, and 0.0002 a year](earlier-results.md#with-spares), simulated before c30ed86 and not repeated | Missed, met |
-| A third of the peers return, and no command is needed | Not measured. Its [known issues](../docs/known-issues.md) are open. | |
+| A third of the peers return, and no command is needed | Not measured. Its [known issues](../README.md#known-issues) are open. | |
 | A storm with 700 MB on each of 200 peers | Not measured | |
 
 ## Researchers and operators
