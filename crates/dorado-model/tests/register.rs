@@ -1,9 +1,11 @@
 //! Checks that the register of a key is linearizable, and that it needs each of its rules.
 
+use std::collections::BTreeSet;
+
 use dorado_model::{
     register::{
         Action::*,
-        Event::*,
+        Event::{self, *},
         IS_LINEARIZABLE, KEEPS_FRAGMENTS, KEEPS_SETTLED,
         Mutation::{self, *},
         Operation::{self, *},
@@ -318,7 +320,7 @@ fn fragments_of_two_equal_uploads_survive_garbage_collection() {
 /// This model has too many states to visit, so it follows pseudorandom schedules.
 #[test]
 fn sampled_schedules_of_seven_clients_with_every_event() {
-    let mut model = RegisterModel {
+    let model = RegisterModel {
         holder_count: 4,
         operations: &[Put, Swap, Delete, Upload, Upload, Insert, Read],
         max_prepare_count: 40,
@@ -337,10 +339,49 @@ fn sampled_schedules_of_seven_clients_with_every_event() {
         tracks_bases: true,
         ..DEFAULT
     };
-    let (mut random, mut witnesses) = (1_u64, Default::default());
-    for schedule_index in 0..20_000 {
+    assert!(sample_schedules(model, 20_000).contains("every event and response"));
+}
+
+/// Every three writes start with one counter, and meet a purge and the loss of a disk in each order.
+#[test]
+fn sampled_schedules_of_every_race_of_three_stalled_writes() {
+    let writes = [Put, Delete, Upload, InsertWithBase, Swap, DeleteIfPresent];
+    let event_orders: [&[Event]; 4] = [
+        &[PurgeStep; 6],
+        &[Replacement, PurgeStep, PurgeStep, PurgeStep],
+        &[PurgeStep, Rollback, PurgeStep, PurgeStep],
+        &[PurgeStep, PurgeStep, Replacement, PurgeStep],
+    ];
+    for index in 0..writes.len().pow(3) {
+        let [first, second, third] =
+            [0, 1, 2].map(|digit| writes[index / writes.len().pow(digit) % writes.len()]);
+        let operations = vec![first, second, third, Read, Read].leak();
+        for (events, has_initial_value) in
+            event_orders.into_iter().flat_map(|events| [(events, false), (events, true)])
+        {
+            let model = RegisterModel {
+                holder_count: 4,
+                has_initial_value,
+                operations,
+                stalled_writer_count: 3,
+                max_prepare_count: 16,
+                events,
+                other_tombstone_counter: 2,
+                tracks_fragments: true,
+                tracks_bases: true,
+                mutation: None,
+            };
+            sample_schedules(model, 40);
+        }
+    }
+}
+
+/// Requires that pseudorandom schedules are safe, and returns the witnesses of their last states.
+fn sample_schedules(mut model: RegisterModel, schedule_count: usize) -> BTreeSet<&'static str> {
+    let (mut random, mut witnesses) = (1_u64, BTreeSet::new());
+    for _ in 0..schedule_count {
         let mut state = model.create_initial_state();
-        let mut actions = model.list_actions(&state);
+        let (mut actions, mut schedule) = (model.list_actions(&state), Vec::new());
         while !actions.is_empty() {
             random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
             let action = actions.swap_remove((random >> 33) as usize % actions.len());
@@ -349,10 +390,11 @@ fn sampled_schedules_of_seven_clients_with_every_event() {
                 continue;
             }
             let Some(next) = model.apply_action(&state, action) else { continue };
-            assert_eq!(model.find_violation(&next), None, "schedule {schedule_index}");
+            schedule.push(action);
+            assert_eq!(model.find_violation(&next), None, "{model:?} {schedule:?}");
             (actions, state) = (model.list_actions(&next), next);
         }
         model.record_witnesses(&state, &mut witnesses);
     }
-    assert!(witnesses.contains("every event and response"));
+    witnesses
 }
