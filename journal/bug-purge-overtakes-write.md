@@ -16,6 +16,7 @@
 **Cost.** Such a write waits for the last 2 holders, for at most a sixth of the failure timeout.
 
 **Limit.** A put that reaches no holder from the seal until the purge has ended still gets a 503. It may have been chosen, deleted and purged, and no holder can tell.
+`put_succeeds_although_it_reaches_no_holder_during_a_whole_purge` is expected to fail.
 
 **Tests.** `put_succeeds_although_a_purge_seals_its_version` and `put_whose_accept_the_last_step_of_a_purge_refuses_is_acknowledged` were expected failures, and pass unchanged.
 The model has `sealed_put_starts_again_only_if_no_holder_has_it` and `insert_with_a_base_outlasts_the_purge_of_other_keys`.

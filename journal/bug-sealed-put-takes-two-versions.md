@@ -25,6 +25,8 @@ The first extension had no stalled writers, and had not finished after 3 minutes
 **Also seen.** A sealed delete of an absent key is acknowledged without an entry, and its tombstone can be chosen later. The calls stay linearizable,
 so the property allows that.
 
+The tester's scripts on real peers no longer reach their last step, because they preempt a put with a first prepare, which holders [now decline](design-writer-rounds.md).
+
 **Cost.** A sealed writer in this state needs one more ballot.
 
 **Tests.** `two_puts_share_a_counter_that_a_purge_seals` and `two_deletes_share_a_counter_that_a_purge_seals` in the model, and

@@ -191,14 +191,29 @@ fn queued_put_releases_its_value_when_its_client_leaves() {
 
 #[test]
 fn put_succeeds_although_a_purge_seals_its_version() {
+    assert_put_outlasts_a_purge(false);
+}
+
+/// The put may have been chosen, deleted and purged.
+#[test]
+#[should_panic(expected = "a purge has refused a put before its timeout")]
+fn put_succeeds_although_it_reaches_no_holder_during_a_whole_purge() {
+    assert_put_outlasts_a_purge(true);
+}
+
+/// Blocks the accepts of a put until a purge has ended, and with `blocks_retries` its further store rounds too.
+fn assert_put_outlasts_a_purge(blocks_retries: bool) {
     run_on_range(15, async |cluster, holders, outsiders| {
         let writer = outsiders[0];
         block_placement(cluster, writer);
         let commits = record_requests(cluster, |_, request| {
             matches!(request, Request::Range(_, RangeRequest::CommitEntries(_))).then_some(())
         });
+        let mut has_proposed = false;
         let fault = block_requests(cluster, move |message, request| {
-            message.source == writer && matches!(request, RangeRequest::CommitEntries(_))
+            let is_accept = matches!(request, RangeRequest::CommitEntries(_));
+            has_proposed |= message.source == writer && is_accept;
+            message.source == writer && (is_accept || has_proposed && blocks_retries)
         });
         let run_purge = async {
             wait_until(cluster, "the commit is sent", || !commits.lock().is_empty()).await;
