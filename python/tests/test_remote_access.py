@@ -173,7 +173,7 @@ def test_plain_http_to_a_tls_port_names_its_cause(key_directory: Path) -> None:
 
 
 def test_oversized_handshake_ends_its_connection(tls_cluster: LocalCluster) -> None:
-    host, port = tls_cluster.peers[0]["api"].split(":")
+    host, port = tls_cluster.peers[-1]["api"].split(":")
     hello_start = b"\x01\x00\xff\xf0\x03\x03".ljust(16_000, b"a")
     # The timeout is shorter than that of an idle connection.
     with socket.create_connection((host, int(port)), timeout=20) as connection:

@@ -24,10 +24,10 @@ use dorado_node::messages::{
     ArchivePage, ArchiveRows, CheckOffer, CheckPeers, ConfirmCaching, DiscardArchivedRows,
     DiscardFragments, FetchBlock, FetchCachedFragments, FetchInterval, FetchSegments, FindArchives,
     FindUnlistedReplicas, InspectEntries, ListAbsentAddresses, ListAbsentWitnesses,
-    ListFormerHolders, ListFragments, ListHeldIntervals, ListPageEnds, OfferGeneration,
-    PeerRequest, PrepareKeys, ProbeTraffic, QuotaAccount, ReadArchives, ReadCutoffs, ReadVote,
-    RecallPosition, RegisterArchive, ReleaseWrites, Request, RequestAdmission, RequestClosure,
-    ReserveQuota, ShownPosition, StoreArchive,
+    ListFormerHolders, ListFragments, ListHeldIntervals, ListPageEnds, MeasureSync,
+    OfferGeneration, PeerRequest, PrepareKeys, ProbeTraffic, QuotaAccount, ReadArchives,
+    ReadCutoffs, ReadVote, RecallPosition, RegisterArchive, ReleaseWrites, Request,
+    RequestAdmission, RequestClosure, ReserveQuota, ShownPosition, StoreArchive,
 };
 use dorado_node::{Node, ScanRequest, Write};
 use dorado_storage::MemoryFileSystem;
@@ -174,6 +174,7 @@ fn build_heavy_load_requests() -> [PeerRequest; 25] {
         .into(),
         ListAbsentWitnesses.into(),
         ListAbsentAddresses.into(),
+        MeasureSync.into(),
         ReadCutoffs(Rectangle::default()).into(),
         FindUnlistedReplicas(vec![Rectangle::default()]).into(),
         ReadVote(dorado_core::RangeId { rectangle: Rectangle::default(), epoch: 1 }).into(),
