@@ -22,6 +22,8 @@ had a lower counter. It dated from conditional writes, which never follow their 
 
 The first extension had no stalled writers, and had not finished after 3 minutes. With them the model finds the bug after 776,031 states, and in two deletes after 91,987.
 
+Random seeds are not known to find it: a run of seeds 0 to 200 with the mutation was stopped after 11 minutes without a violation. So the mutation names the scripted race.
+
 **Also seen.** A sealed delete of an absent key is acknowledged without an entry, and its tombstone can be chosen later. The calls stay linearizable,
 so the property allows that.
 

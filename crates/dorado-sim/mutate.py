@@ -250,6 +250,9 @@ SCENARIOS = "dorado-sim", "--test=scenarios"
 STORE = "dorado-storage", "--test=store"
 REGISTER_MODEL = "dorado-model", "--test=register"
 TESTS = {
+    "abandon_proposal_at_equal_counter": (*SCENARIOS, "sealed_put_takes_no_second_version"),
+    "put_follows_tombstone_at_its_counter": (*SCENARIOS, "base_of_a_tombstone_ends"),
+    "delete_later_value_below_floor": (*SCENARIOS, "base_above_the_floor_ends"),
     "read_overwritten_put_below_floor": (*REGISTER_MODEL, "base_ends_with_a_read"),
     "promoted_spare_keeps_entries": (*SCENARIOS, "spare_that_missed_a_purge"),
     "spare_drops_former_fragments": (*SCENARIOS, "former_holder_hands_off_a_fragment"),
