@@ -175,17 +175,18 @@ async fn holders_refuse_a_suspended_station_until_it_is_resumed_and_an_expired_c
 #[tokio::test]
 async fn import_that_the_rate_stops_counts_each_stored_row() {
     let cluster = Cluster::start(14, "").await;
-    create_secret(&cluster, "credential --station 8812 --rate 200KB/day --output token").await;
+    create_secret(&cluster, "credential --station 8812 --rate 30KB/day --output token").await;
     let format_row = |index: i64| {
         format!("{},1\n", dorado_client::Timestamp::from_second(1_600_000_000 + index).unwrap())
     };
-    let rows = String::from_iter((0..20_000).map(format_row));
+    let rows = String::from_iter((0..1500).map(format_row));
     fs::write(cluster.get_path("a.csv"), format!("time,t\n{rows}")).unwrap();
     let flags = format!("--api {} --token-file token", cluster.get_api_address(0));
     let arguments = format!("import a.csv --station 8812 --timeout-ms 60000 {flags}");
     let output = cluster.run_dorado(&arguments).await.assert_exit(1, "rate_limited");
     let counts: serde_json::Value = serde_json::from_str(&output).unwrap();
     let records = scan_completely(&cluster.create_client(0), &Default::default()).await;
+    assert!(!records.is_empty());
     assert_eq!(counts["written_count"], records.len());
 }
 
