@@ -59,7 +59,8 @@ An import also writes a key that its range knows as deleted, and that write stay
 ## Real processes
 
 A driver made random losses of 6 to 14 holders and 0 to 14 spares among 28 peers. It followed the guide after each group of returning peers, with
-imports, writes, interrupted commands and leaves between them. Its only findings were those imports of deleted keys.
+imports, writes, interrupted commands and leaves between them. Its only findings were those imports of deleted keys. A tester then found
+[four faults](bug-late-merge-destroys-values.md) that need outdated holders or lost records.
 
 ## Costs
 

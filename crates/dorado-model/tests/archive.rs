@@ -333,6 +333,11 @@ impl ArchiveModel {
         let is_imported =
             state.generations[index].entry.is_some_and(|x| x.get_origin() == Origin::Backup);
         let is_complete = is_complete && !(is_imported && state.archives.iter().any(is_released));
+        // So does an unconfirmed write. It also leaves an accepted value whose row is unreachable.
+        let is_unordered =
+            is_imported || state.has_accepted && matches!(state.spares, Spares::Hidden(_));
+        let is_complete = is_complete
+            && (!is_unordered || state.generations[..index].iter().all(|x| x.is_fenced));
         // No disk has a tombstone that is purged, so a backup may undo its delete.
         let is_recorded = |write: &Entry| {
             !(state.has_imported && write.is_tombstone)

@@ -152,16 +152,17 @@ impl ArchivedKey<'_> {
         match other.get_origin() {
             Origin::Client => false,
             Origin::Closure => true,
+            Origin::Archive if self.is_confirmed(generation) => !may_be_released(generation + 1),
+            // The records of a release may be absent, so only the row of a copied value shows that it is older.
             Origin::Archive => {
-                !may_be_released(generation + u32::from(self.is_confirmed(generation)))
+                let mut entries = self.replicas.iter().filter_map(|replica| replica.entry);
+                !may_be_released(generation)
+                    && (other.is_tombstone
+                        || entries.any(|entry| entry.value_hash == other.value_hash))
             }
-            // A backup may be newer than spares are, and may have keys that the range never had.
+            // A backup may be newer than an unconfirmed write, and may have keys that the range never had.
             Origin::Backup => {
-                let has_write = |replica: &ArchivedReplica| {
-                    replica.entry.is_some_and(|entry| entry.version == archived.version)
-                };
-                self.collect_evidence(generation, has_write).count_holders() > 0
-                    && !may_be_released(generation + 1)
+                !is_implied && self.is_confirmed(generation) && !may_be_released(generation + 1)
             }
         }
     }
@@ -213,6 +214,8 @@ impl ArchivedKey<'_> {
         };
         match is_copied {
             true => Some(MergeStep::Copy(newest)),
+            // An imported value may be the only copy, and may differ from `newest` only in its encoding.
+            false if self.current.is_some_and(|entry| entry.get_origin() == Origin::Backup) => None,
             false => current_hash.map(|_| MergeStep::Retract),
         }
     }
@@ -309,5 +312,47 @@ mod tests {
             };
             assert_eq!(key.plan_merge(|_| true), expected);
         }
+    }
+
+    fn create_value(counter: u64, origin: Origin, value: &[u8]) -> Entry {
+        Entry::new(Version { counter, write_id: WriteId(7).with_origin(origin) }, Some(value))
+    }
+
+    /// Plans the merge of an undecodable value of generation 0, or with `accepts_unconfirmed` a decodable one.
+    fn plan_late_merge(
+        current: Option<Entry>,
+        holder_count: usize,
+        accepts_unconfirmed: bool,
+    ) -> Option<MergeStep> {
+        let holder = (Contact { id: PeerId([0; 16]), address: ([0; 4], 0).into() }, Incarnation(1));
+        let first = Descriptor::new_first([holder; 14]);
+        let mut descriptor = Descriptor::start_generation(Rectangle::default(), 1, [holder; 14]);
+        descriptor.has_open_loss = false;
+        descriptor.counters.purged += 5;
+        let holders = (0..holder_count).map(|index| HolderEvidence::new(&first, Some((index, 1))));
+        let evidence = holders.fold(HolderEvidence::default(), HolderEvidence::unite);
+        let entry = Some(create_value(1, Origin::Client, b"archived"));
+        let replicas = &[ArchivedReplica { evidence, entry, ..Default::default() }];
+        ArchivedKey { replicas, current, descriptor: &descriptor, accepts_unconfirmed }
+            .plan_merge(|_| accepts_unconfirmed)
+    }
+
+    #[test]
+    fn outdated_holders_replace_neither_a_merged_nor_an_imported_value() {
+        let create_current =
+            |origin| Some(create_value(compute_first_counter(1) + 1, origin, b"newer"));
+        for origin in [Origin::Archive, Origin::Backup] {
+            assert_eq!(plan_late_merge(create_current(origin), 2, false), None, "{origin:?}");
+            assert_eq!(plan_late_merge(create_current(origin), 2, true), None, "{origin:?}");
+        }
+        assert_eq!(plan_late_merge(create_current(Origin::Backup), 6, false), None);
+        assert!(plan_late_merge(create_current(Origin::Backup), 6, true).is_some());
+    }
+
+    /// That release has recorded neither holders nor purged tombstones.
+    #[test]
+    #[should_panic(expected = "may have been deleted")]
+    fn accepted_archive_of_d77054e3_revives_no_key_that_was_purged_before_the_upgrade() {
+        assert_eq!(plan_late_merge(None, 0, true), None, "the key may have been deleted");
     }
 }

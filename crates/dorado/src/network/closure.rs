@@ -68,7 +68,10 @@ pub async fn close_loss(
         if merges_archives && key.is_none() {
             // Peers may have returned since the closure, or an earlier run may have stopped after it.
             let counts = merge_archives(client, &interval, None).await;
-            print_merge_counts(counts.context("cannot merge the archives of earlier losses")?);
+            let counts = counts.context("cannot merge the archives of earlier losses")?;
+            if counts.0 > 0 {
+                print_merge_counts(counts);
+            }
         }
     }
     ensure!(

@@ -12,6 +12,7 @@ use super::{PendingWrite, WriteResult};
 use crate::{
     WriteRequest,
     coordinator::{Coordinator, credentials::Authority},
+    ring::Route,
 };
 
 impl Coordinator {
@@ -24,9 +25,15 @@ impl Coordinator {
         };
         let rectangle = Rectangle::from_key(&request.write.key);
         let route = self.ring.get_directory().find_route(&rectangle, Direction::Forward);
-        let is_later = base.write_id != get_base(None, &Default::default()).write_id
-            && base.write_id.get_origin() == Origin::Client
-            && route.is_none_or(|route| !route.descriptor.is_inherited(base));
+        let is_later = route.is_none_or(|Route { descriptor, .. }| {
+            // The base of a key without a value has the counter of its tombstone, if that is above the floor.
+            match base.write_id == get_base(None, &Default::default()).write_id {
+                true => base.counter > descriptor.counters.floor,
+                false => {
+                    base.write_id.get_origin() == Origin::Client && !descriptor.is_inherited(base)
+                }
+            }
+        });
         if is_later { Origin::Client } else { Origin::Backup }
     }
 

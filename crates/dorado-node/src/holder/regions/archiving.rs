@@ -231,20 +231,23 @@ impl RegionStore {
             (rows, next_key) = self.read_archived_rows(&archive, &interval)?;
             stored_count += rows.iter().filter(|(key, _)| !tombstones.contains_key(key)).count();
         }
-        if stored_count + tombstones.len() <= MAX_PURGED_TOMBSTONE_COUNT {
-            let mut batch = WriteBatch::default();
-            for (key, entry) in tombstones {
-                batch.put_row(
-                    encode_key(&archive, &key),
-                    Row { entry: Some(entry), fragments: Vec::new() },
-                );
-            }
-            save_archive(&mut batch, &archive);
-            match self.write_archive_batch(batch, 0) {
-                // A purge must free space on a full peer.
-                Err(StoreError::Full(_)) => {}
-                result => return Ok(result?),
-            }
+        if stored_count + tombstones.len() > MAX_PURGED_TOMBSTONE_COUNT {
+            archive.record_purge(&span);
+            // Repair copies only an archive that has a row.
+            tombstones = tombstones.into_iter().take(usize::from(stored_count == 0)).collect();
+        }
+        let mut batch = WriteBatch::default();
+        for (key, entry) in tombstones {
+            batch.put_row(
+                encode_key(&archive, &key),
+                Row { entry: Some(entry), fragments: Vec::new() },
+            );
+        }
+        save_archive(&mut batch, &archive);
+        match self.write_archive_batch(batch, 0) {
+            // A purge must free space on a full peer.
+            Err(StoreError::Full(_)) => {}
+            result => return Ok(result?),
         }
         archive.record_purge(&span);
         Ok(self.save_archive_record(&archive)?)

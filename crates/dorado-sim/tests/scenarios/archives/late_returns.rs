@@ -156,6 +156,8 @@ fn imported_backup_yields_to_archived_writes_but_a_put_does_not() {
                 import_backup(cluster, added[0], key, "before").await;
             }
             write_value(cluster, added[0], "before", Some("put")).await;
+            write_value(cluster, added[0], "deleted/new", None).await;
+            import_backup(cluster, added[0], "deleted/new", "imported").await;
             return_and_merge(cluster, &holders, added[0]).await;
             merge_and_close(cluster, added[0], 1).await;
             let expected = [
@@ -164,6 +166,7 @@ fn imported_backup_yields_to_archived_writes_but_a_put_does_not() {
                 ("before", Some("put")),
             ];
             assert_values(cluster, added[0], &expected).await;
+            assert_values(cluster, added[0], &[("deleted/new", Some("imported"))]).await;
         });
     }
 }
