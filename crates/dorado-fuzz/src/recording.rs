@@ -122,7 +122,7 @@ pub async fn read_rows(node: &Node) {
 }
 
 /// Returns the requests that peers send only under more load or data than the recording has.
-fn build_heavy_load_requests() -> [PeerRequest; 25] {
+fn build_heavy_load_requests() -> [PeerRequest; 26] {
     let holder = Contact { id: PeerId::default(), address: ([127, 0, 0, 1], 1).into() };
     let writes = Rows(vec![("key".into(), WriteId(1))]);
     let query = PageQuery {
