@@ -31,7 +31,7 @@ The statuses `mergeable` and `late` now get the same treatment. Both names stay,
 
 ## What the model check found
 
-The model has 304,000 states for two generations with 4 writes, and 548,000 for three with 2. Each of 18 omitted rules has a counterexample.
+The model has 304,000 states for two generations with 4 writes, and 499,000 for three with 2. Each of 18 omitted rules has a counterexample.
 All faults of the first design needed three generations:
 
 | Counterexample | Rule |
