@@ -23,6 +23,11 @@ passed its slots on, and took neither slots nor spares. If all were slow, a load
 - One fast probe cleared the flag. A probe that joins a running commit can be far too low, and each cleared flag attracted slots.
 - Moves to unmeasured idle peers gave a range slow holders about as fast as it lost them.
 
+**Still open.** With syncs of 0.3 s on all of 60 peers and storage limits of 40 MB, on overloaded cores, a load reached 16% of the limits, and about 12 slots
+a second still moved 3 minutes after it. Nothing was lost. The stores held 1,840 MB for 1,115 MB of fragments. My guess is that a peer whose space is garbage
+reports itself full, and that each move leaves more garbage. I have not tried to count collectable garbage as free in a peer's load, and no test shows this yet.
+With a third of the peers slow, balancing among the fast ones also trails off for over 3 minutes.
+
 **Cost.** A new request, and one more commit for each move. Old releases refuse it, so no slot moves to or from them for its speed.
 A cold range on slow disks is not balanced.
 

@@ -2,6 +2,7 @@
 //! acknowledged value.
 
 use std::{
+    collections::BTreeMap,
     fmt,
     sync::Arc,
     time::{Duration, Instant},
@@ -32,6 +33,9 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 const STORM_FRACTION: f64 = 0.15;
 const STORM_DURATION: Duration = Duration::from_secs(60);
 const READ_TIMEOUT: Duration = Duration::from_secs(20);
+/// The pause before the values that could not be read are read again, in which repair can end.
+const SECOND_READ_DELAY: Duration = Duration::from_secs(60);
+const SECOND_READ_CONCURRENCY: usize = 8;
 const MIN_SPARED_FRACTION: f64 = 0.99;
 const MIN_VALUE_FRACTION: f64 = 0.22;
 
@@ -84,8 +88,34 @@ pub struct FillReport {
     value_fraction: f64,
     /// The part of the fragment bytes that a spare had confirmed when the load ended.
     spared_fraction: f64,
+    /// The values that no get returned within `READ_TIMEOUT` at first, but one did at the end.
+    delayed_count: usize,
+    /// The last error for each key that the second read did not return either.
+    unreadable_keys: BTreeMap<String, String>,
     unreadable_count: usize,
     wrong_count: usize,
+    /// How often each error refused a write, and how often each ended the reading of a value.
+    write_errors: ErrorCounts,
+    read_errors: ErrorCounts,
+}
+
+/// The number of errors with each message. Each number in a message is replaced by `#`.
+#[derive(Default, Serialize)]
+struct ErrorCounts(BTreeMap<String, usize>);
+
+impl ErrorCounts {
+    fn record_error(&mut self, message: &str) {
+        let mut characters =
+            Vec::from_iter(message.chars().map(|c| if c.is_ascii_digit() { '#' } else { c }));
+        characters.dedup_by(|next, previous| (*previous, *next) == ('#', '#'));
+        *self.0.entry(String::from_iter(characters)).or_default() += 1;
+    }
+}
+
+impl fmt::Display for ErrorCounts {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.iter().try_for_each(|(message, count)| write!(formatter, "\n{count:>8}: {message}"))
+    }
 }
 
 impl fmt::Display for FillReport {
@@ -93,13 +123,17 @@ impl fmt::Display for FillReport {
         write!(
             formatter,
             "{} values acknowledged in {:.0} s, {:.1}% of the storage limits\n\
-             {:.1}% of the bytes had a spare\n{} values are unreadable, {} absent or wrong",
+             {:.1}% of the bytes had a spare\n{} values are unreadable, {} absent or wrong, and {} were \
+             read only at the second attempt\nErrors of writes:{}\nErrors of reads:{}",
             self.acknowledged_count,
             self.load_seconds,
             100.0 * self.value_fraction,
             100.0 * self.spared_fraction,
             self.unreadable_count,
-            self.wrong_count
+            self.wrong_count,
+            self.delayed_count,
+            self.write_errors,
+            self.read_errors
         )
     }
 }
@@ -107,10 +141,15 @@ impl fmt::Display for FillReport {
 impl Report for FillReport {
     fn check_validity(&self, verdict: &mut Verdict) {
         verdict.require_zero(self.unreadable_count, "values are unreadable");
+        verdict.require_zero(self.delayed_count, "values were read only at the second attempt");
         verdict.require_zero(self.wrong_count, "values are absent or wrong");
         verdict.require(self.value_fraction >= MIN_VALUE_FRACTION, "the load stopped early");
         verdict.require(self.spared_fraction >= MIN_SPARED_FRACTION, "too few bytes had a spare");
     }
+}
+
+fn format_error<T>(result: Result<T, impl fmt::Display>) -> Option<String> {
+    result.err().map(|error| error.to_string())
 }
 
 /// Appends to `station` until it is cancelled. Even stations send batches, and odd ones concurrent puts.
@@ -119,6 +158,7 @@ async fn load_station(
     workload: &Workload,
     station: u32,
     acknowledged: &Mutex<Vec<Reading>>,
+    errors: &Mutex<ErrorCounts>,
 ) {
     for first_index in (0..).step_by(BATCH_READING_COUNT as usize) {
         let indexes = first_index..first_index + BATCH_READING_COUNT;
@@ -130,17 +170,20 @@ async fn load_station(
             };
             let writes: Vec<_> = pending.iter().map(create_write).collect();
             let client = &cluster.find_station_peer(station).client;
-            let outcomes: Vec<bool> = if station.is_multiple_of(2) {
-                let results = client.write_batch(&writes).await.unwrap_or_default();
-                results.iter().map(Result::is_ok).collect()
+            let outcomes: Vec<Option<String>> = if station.is_multiple_of(2) {
+                match client.write_batch(&writes).await {
+                    Ok(results) => results.into_iter().map(format_error).collect(),
+                    Err(error) => vec![Some(error.to_string()); writes.len()],
+                }
             } else {
                 let put_value = async |BatchWrite { key, value }| {
-                    client.put(&key, value.unwrap_or_default()).await.is_ok()
+                    format_error(client.put(&key, value.unwrap_or_default()).await)
                 };
                 join_all(writes.into_iter().map(put_value)).await
             };
+            outcomes.iter().flatten().for_each(|error| errors.lock().record_error(error));
             let mut outcomes = outcomes.into_iter();
-            let is_acknowledged = |_: &mut Reading| outcomes.next() == Some(true);
+            let is_acknowledged = |_: &mut Reading| outcomes.next() == Some(None);
             acknowledged.lock().extend(pending.extract_if(.., is_acknowledged));
             if !pending.is_empty() {
                 sleep(Duration::from_millis(250)).await;
@@ -200,9 +243,10 @@ pub async fn run_fill(options: &FillOptions, cluster: Arc<Cluster>) -> Result<Fi
     cluster.start().await?;
     let (peer_count, seed) = (cluster.list_live_peers().len(), options.cluster.seed);
     let workload = Workload::new(Profile::Large, peer_count as u32);
-    let acknowledged = Mutex::default();
+    let (acknowledged, write_errors) = (Mutex::default(), Mutex::default());
     let run_load = async {
-        let load = |station| load_station(&cluster, &workload, station, &acknowledged);
+        let load =
+            |station| load_station(&cluster, &workload, station, &acknowledged, &write_errors);
         tokio::select! {
             _ = join_all((0..workload.station_count).map(load)) => unreachable!("a load never ends"),
             report = watch_load(&cluster, &acknowledged) => Ok(report),
@@ -227,17 +271,48 @@ pub async fn run_fill(options: &FillOptions, cluster: Arc<Cluster>) -> Result<Fi
     let readings = std::mem::take(&mut *acknowledged.lock());
     let value_mb = (readings.len() * workload.profile.get_value_bytes()) as f64 / 1e6;
     report.value_fraction = value_mb / (peer_count as u64 * options.storage_limit_mb) as f64;
+    report.write_errors = write_errors.into_inner();
+    let mut failures = read_values(&cluster, &workload, readings, peer_count, &mut report).await;
+    let failure_count = failures.len();
+    if failure_count > 0 {
+        sleep(SECOND_READ_DELAY).await;
+        let readings = failures.into_iter().map(|(reading, _)| reading).collect();
+        failures =
+            read_values(&cluster, &workload, readings, SECOND_READ_CONCURRENCY, &mut report).await;
+    }
+    report.unreadable_count = failures.len();
+    report.delayed_count = failure_count - failures.len();
+    let name_failure = |(reading, error)| (workload.generate_key(reading).to_string(), error);
+    report.unreadable_keys = failures.into_iter().map(name_failure).collect();
+    Ok(report)
+}
+
+/// Gets `readings`, and adds the errors and the wrong values to `report`. Returns each reading that no get
+/// has answered within `READ_TIMEOUT`, with its last error.
+async fn read_values(
+    cluster: &Cluster,
+    workload: &Workload,
+    readings: Vec<Reading>,
+    concurrency: usize,
+    report: &mut FillReport,
+) -> Vec<(Reading, String)> {
     log_progress(format_args!("reading {} values", readings.len()));
-    let check_reading = async |reading| {
+    let read_value = async |reading| {
         let key = workload.generate_key(reading);
         let get_value = || async { cluster.choose_peer(None).client.get(&key).await };
-        let record = retry_until_timeout(READ_TIMEOUT, get_value).await.ok()?;
-        Some(record.is_some_and(|record| workload.is_value_of(reading, &record.value)))
+        (reading, retry_until_timeout(READ_TIMEOUT, get_value).await)
     };
-    let mut outcomes = stream::iter(readings).map(check_reading).buffer_unordered(peer_count);
-    while let Some(is_correct) = outcomes.next().await {
-        report.unreadable_count += usize::from(is_correct.is_none());
-        report.wrong_count += usize::from(is_correct == Some(false));
+    let mut outcomes = stream::iter(readings).map(read_value).buffer_unordered(concurrency);
+    let mut failures = Vec::new();
+    while let Some((reading, result)) = outcomes.next().await {
+        match result.map_err(|error| error.to_string()) {
+            Ok(Some(record)) if workload.is_value_of(reading, &record.value) => {}
+            Ok(_) => report.wrong_count += 1,
+            Err(error) => {
+                report.read_errors.record_error(&error);
+                failures.push((reading, error));
+            }
+        }
     }
-    Ok(report)
+    failures
 }
