@@ -196,7 +196,7 @@ MUTATIONS = {
     "clients_take_spare_space": ("dorado-core", "CLIENT_FILL / (1.0 + spare_ratio)", "CLIENT_FILL"),
     "spare_keeps_its_space": ("dorado-node", "if excess_bytes == 0 &&", "if true ||"),
     "ignore_overrun": ("dorado-node", "self.coordinator.suspend_allowance();", ""),
-    "ignore_spare_backlog": ("dorado-node", "if self.get_spare_ratio() == 0.0 =>", "if true =>"),
+    "ignore_spare_backlog": ("dorado-node", "= self.get_spare_ratio() > 0.0;", "= false;"),
     "repeat_garbage_pass": ("dorado-node", "pass.entry_digests.contains(&None)", "false"),
     "watch_missing_count": ("dorado-node", "summary.missing_digest", "summary.missing_count"),
     "count_unnamed_fragments": ("dorado-node", "*indexes & named_slots", "*indexes"),

@@ -23,19 +23,21 @@ fn holder_that_restarts_in_an_old_epoch_keeps_its_slot() {
 
 #[test]
 fn holder_that_answers_no_survey_is_replaced_although_epochs_keep_changing() {
-    run_on_range(16, async |cluster, holders, _| {
-        let failed = holders[7];
-        cluster.get_network().add_filter(move |message| match message.decode_range_request() {
-            // A refusal, as after a disk failure, raises no suspicion.
-            Some(RangeRequest::Survey(_)) if message.target == failed => Verdict::Unsupported,
-            _ => Verdict::Deliver,
+    // A refusal, as after a disk failure, raises no suspicion. The delay exceeds the timeout of a survey.
+    for verdict in [Verdict::Unsupported, Verdict::Delay(3 * FAILURE_TIMEOUT)] {
+        run_on_range(16, async |cluster, holders, _| {
+            let failed = holders[7];
+            cluster.get_network().add_filter(move |message| match message.decode_range_request() {
+                Some(RangeRequest::Survey(_)) if message.target == failed => verdict,
+                _ => Verdict::Deliver,
+            });
+            for _ in 0..6 {
+                change_epoch(cluster, holders[3]).await;
+                cluster.sleep(FAILURE_TIMEOUT).await;
+            }
+            assert!(!cluster.list_holders(KEY.as_bytes()).contains(&failed), "{verdict:?}");
         });
-        for _ in 0..6 {
-            change_epoch(cluster, holders[3]).await;
-            cluster.sleep(FAILURE_TIMEOUT).await;
-        }
-        assert!(!cluster.list_holders(KEY.as_bytes()).contains(&failed));
-    });
+    }
 }
 
 #[test]
