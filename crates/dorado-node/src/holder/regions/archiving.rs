@@ -199,12 +199,12 @@ impl RegionStore {
         Ok(Reply { value: (), sequence: self.store.get_last_sequence() })
     }
 
-    /// Archives the tombstones that the next step of a purge removes, if `range` has had a loss. Every holder
-    /// does so before that step.
+    /// Archives the tombstones that the next step of a purge removes, if an earlier generation of `range` may have
+    /// archives. Every holder does so before that step.
     pub fn archive_sealed_tombstones(&self, range: &RangeId) -> Result<(), Refusal> {
         let state = self.state.write();
         let descriptor = &state.check_range(range, Role::Synced)?.region.descriptor;
-        if descriptor.get_generation() == 0 || descriptor.closed_losses.is_empty() {
+        if descriptor.get_generation() == 0 {
             return Ok(());
         }
         let (mut tombstones, mut span) = (BTreeMap::new(), None::<KeyInterval>);
