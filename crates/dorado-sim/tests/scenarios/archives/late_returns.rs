@@ -1,6 +1,6 @@
 //! Whenever peers return, a merge gives each key its last acknowledged write, or no value.
 
-use dorado_core::HashInterval;
+use dorado_core::{Descriptor, HashInterval, Rectangle, packing};
 
 use super::*;
 
@@ -181,6 +181,31 @@ fn delete_that_is_purged_before_the_holders_return_stays_in_effect() {
         let writes = cluster.list_archived_writes(added[0]).await.unwrap();
         assert_eq!(restore_export(cluster, added[0], &writes).await, 0);
         assert_values(cluster, added[0], &[("before", None), ("overwritten", Some("after"))]).await;
+    });
+}
+
+/// `network init --force` starts a later generation that records no loss.
+#[test]
+fn delete_that_is_purged_after_a_forced_initialization_stays_in_effect() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let (holders, _) = start_range(cluster, 14).await;
+        kill_peers(cluster, &holders);
+        let added = Vec::from_iter((0..14).map(|_| cluster.add_peer(Default::default())));
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        let propose = async move |node: Node| node.propose_first_descriptor(STEP_TIMEOUT).await;
+        let proposal = cluster.run_request(added[0], "propose", propose).await.unwrap();
+        let slots = packing::decode::<Descriptor>(&proposal).unwrap().slots;
+        let new_holders = slots.map(|slot| (slot.contact, slot.incarnation));
+        let first = Descriptor::start_generation(Rectangle::default(), 1, new_holders);
+        let first = packing::encode(&Descriptor { has_open_loss: false, ..first });
+        cluster.install_descriptor(added[0], first.into()).await.unwrap();
+        wait_until_ready(cluster, added[0]).await;
+
+        write_value(cluster, added[0], "before", Some("after")).await;
+        delete_and_purge(cluster, added[0], &["before"]).await;
+        return_and_merge(cluster, &holders, added[0]).await;
+        assert_values(cluster, added[0], &[("before", None), ("deleted/old", Some("before"))])
+            .await;
     });
 }
 
