@@ -22,6 +22,9 @@ is partly its own delay. That takes two late timers of twelve, because a pause o
 
 A refused connection cannot come from slowness, so a killed holder is replaced without the extra delay even by a leader that lags.
 
+One change was reverted. After a commit of over 50 ms, several steps of a log collection shared the next commit, so that a slow disk would collect
+garbage faster. It made the store read the clock, which its tests forbid, and no test showed its benefit.
+
 ## What remains
 
 - A starved peer among fast ones looks like a paused one. If it is silent for T, it is replaced.

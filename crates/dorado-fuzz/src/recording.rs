@@ -9,6 +9,7 @@ use std::{
 use bytes::Bytes;
 use dorado_core::{
     Contact, Direction, HashInterval, KeyInterval, PeerId, RangeId, Rectangle, WriteId,
+    archive::Archive,
     erasure::is_clay_coded,
     loss::ClosedLoss,
     overload::Priority,
@@ -135,6 +136,7 @@ fn build_heavy_load_requests() -> [PeerRequest; 26] {
         reads_values: true,
     };
     let first = Arc::new(dorado_core::Descriptor::new_first([(holder, Default::default()); _]));
+    let archive = Archive { copy_id: Some(1), ..Default::default() };
     [
         ProbeTraffic { reservation: Some((Rectangle::default(), 1)) }.into(),
         FetchBlock {
@@ -167,11 +169,8 @@ fn build_heavy_load_requests() -> [PeerRequest; 26] {
         ReadArchives { interval: KeyInterval::default(), has_data: true }.into(),
         DiscardArchivedRows(Vec::new()).into(),
         ArchiveRows(Vec::new()).into(),
-        StoreArchive {
-            page: ArchivePage { archive: Default::default(), rows: Vec::new() }.into(),
-            is_handoff: false,
-        }
-        .into(),
+        StoreArchive { page: ArchivePage { archive, rows: Vec::new() }.into(), is_handoff: false }
+            .into(),
         ListAbsentWitnesses.into(),
         ListAbsentAddresses.into(),
         MeasureSync.into(),

@@ -11,7 +11,6 @@
 use std::{
     collections::BTreeSet,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
 };
 
 use dorado_core::KeyInterval;
@@ -34,9 +33,6 @@ use crate::{
     table_writer::TableWriter,
 };
 
-/// After a longer wait for a commit, several steps of a collection share the next one.
-const MAX_STEP_COMMIT_WAIT: Duration = Duration::from_millis(50);
-
 /// `Some` if a step made progress. The next step starts once that sequence is durable.
 type Progress = Option<Sequence>;
 
@@ -58,8 +54,6 @@ pub struct Maintenance {
     is_fully_compacted: bool,
     /// True once a step of this process has found nothing to do.
     has_been_idle: bool,
-    /// How long a step last waited for its commit.
-    last_commit_wait: Duration,
 }
 
 impl Maintenance {
@@ -75,7 +69,6 @@ impl Maintenance {
             is_log_damaged: false,
             is_fully_compacted: false,
             has_been_idle: false,
-            last_commit_wait: Duration::ZERO,
         }
     }
 
@@ -86,13 +79,8 @@ impl Maintenance {
             let result;
             (result, self) = engine.runtime.run_blocking(move || (self.run_step(), self)).await;
             match result {
-                Ok(Some(0)) => {}
                 // The loop condition reports a failed commit.
-                Ok(Some(sequence)) => {
-                    let start_time = engine.runtime.now();
-                    _ = engine.wait_until_durable(sequence).await;
-                    self.last_commit_wait = engine.runtime.now() - start_time;
-                }
+                Ok(Some(sequence)) => _ = engine.wait_until_durable(sequence).await,
                 // A flush that lacks space cannot end a stall, and may need the writers' deletions.
                 Ok(None) => {
                     engine.end_stall();
@@ -332,10 +320,7 @@ impl Maintenance {
         } else {
             self.collection = Some(collection);
         }
-        // On a slow disk, one commit for each step would collect less garbage than writers leave.
-        let shares_commit = self.last_commit_wait > MAX_STEP_COMMIT_WAIT
-            && engine.log.lock().unwritten_bytes < engine.options.memtable_bytes;
-        Ok(Some(if shares_commit { 0 } else { sequence }))
+        Ok(Some(sequence))
     }
 
     /// Splits the tables that were written under a higher limit, before the free space is used up.
