@@ -10,3 +10,6 @@
 group lacks the partitions that reach further.
 
 **Test.** `partitions_that_have_split_at_different_keys_are_closed_one_by_one`.
+
+**Open.** On 45 real peers with uplinks of 1.5 Mbit/s, `close-loss` exceeded the tester's timeout of 100 s in three runs. With a longer timeout it closed the loss
+and the scan was complete, but it took 112 s, and exited with 1 because one peer did not answer while the merged writes were released. That is not traced.
