@@ -252,7 +252,7 @@ impl AuthorityProof {
         self.grant.limits
     }
 
-    /// Returns the scope in which `sender` may write. It costs two signature verifications, and
+    /// Returns the scope in which `sender` may write. It costs up to two signature verifications, and
     /// does not consider revocations.
     pub fn verify(&self, root: &RootPublicKey, sender: PeerId) -> Result<&Scope, AccessError> {
         if !self.root_signature.is_valid(&root.0, &encode_grant(&self.grant, &self.public_key)) {

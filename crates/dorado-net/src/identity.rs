@@ -6,10 +6,10 @@
 use std::{fmt, num::ParseIntError, str::FromStr};
 
 use dorado_core::PeerId;
-use ring::signature::{ED25519, Ed25519KeyPair, KeyPair as _, UnparsedPublicKey};
+use ring::signature::{Ed25519KeyPair, KeyPair as _};
 use serde::{Deserialize, Serialize};
 
-use crate::CodeError;
+use crate::{CodeError, signatures::verify_cached_signature};
 
 /// The DER encoding of an Ed25519 PKCS#8 key up to its 32-byte seed (RFC 8410, section 7).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
@@ -114,8 +114,12 @@ impl FromStr for KeyId {
 pub(crate) struct Signature([[u8; 32]; 2]);
 
 impl Signature {
+    pub fn as_bytes(&self) -> &[u8] {
+        self.0.as_flattened()
+    }
+
     pub fn is_valid(&self, public_key: &[u8; 32], message: &[u8]) -> bool {
-        UnparsedPublicKey::new(&ED25519, public_key).verify(message, self.0.as_flattened()).is_ok()
+        verify_cached_signature(public_key, message, self.as_bytes())
     }
 }
 
@@ -218,7 +222,7 @@ impl RootPublicKey {
     /// Returns true if the root key made `signature` for `message`.
     pub fn verify_signature(&self, message: &[u8], signature: &[u8]) -> bool {
         let signed_bytes = [MESSAGE_PREFIX, message].concat();
-        UnparsedPublicKey::new(&ED25519, &self.0).verify(&signed_bytes, signature).is_ok()
+        verify_cached_signature(&self.0, &signed_bytes, signature)
     }
 }
 

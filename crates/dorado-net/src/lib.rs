@@ -10,6 +10,7 @@ mod options;
 pub mod priority;
 mod response_meter;
 mod revocation;
+pub mod signatures;
 mod signed_policy;
 mod station_logins;
 mod trace;

@@ -21,7 +21,10 @@ use rustls::{
 };
 use webpki::{EndEntityCert, KeyUsage};
 
-use crate::Invitation;
+use crate::{
+    Invitation,
+    signatures::{CERTIFICATE_ALGORITHM, TRANSCRIPT_ALGORITHM},
+};
 
 /// A leaf certificate has a DNS name for each of its wire versions: the number and this suffix.
 const VERSION_SUFFIX: &str = ".wire.dorado.invalid";
@@ -31,8 +34,8 @@ const VERSION_SUFFIX: &str = ".wire.dorado.invalid";
 const VERIFICATION_TIME: Duration = Duration::from_secs(1_000_000_000);
 
 const ALGORITHMS: WebPkiSupportedAlgorithms = WebPkiSupportedAlgorithms {
-    all: &[webpki::ring::ED25519],
-    mapping: &[(SignatureScheme::ED25519, &[webpki::ring::ED25519])],
+    all: &[TRANSCRIPT_ALGORITHM],
+    mapping: &[(SignatureScheme::ED25519, &[TRANSCRIPT_ALGORITHM])],
 };
 
 /// What a peer needs to authenticate itself and the other peers of its network.
@@ -242,7 +245,7 @@ impl PeerVerifier {
     ) -> Result<EndEntityCert<'a>, webpki::Error> {
         let leaf = EndEntityCert::try_from(leaf)?;
         leaf.verify_for_usage(
-            ALGORITHMS.all,
+            &[CERTIFICATE_ALGORITHM],
             std::slice::from_ref(&self.root),
             intermediates,
             UnixTime::since_unix_epoch(VERIFICATION_TIME),

@@ -24,6 +24,7 @@ mod pool;
 mod quic;
 mod receiver;
 mod request_memory;
+mod signatures;
 mod silence;
 mod socket;
 #[cfg(test)]
