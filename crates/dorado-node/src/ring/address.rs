@@ -1,6 +1,6 @@
 //! Keeps this peer's record at the address that its transport advertises.
 
-use std::sync::Arc;
+use std::{net::IpAddr, sync::Arc};
 
 use dorado_core::{Contact, zone::choose_default_zone};
 use dorado_net::{Destination, TrafficClass};
@@ -12,6 +12,11 @@ use crate::rpc::{Encoded, messages::Publish};
 const SEED_CALL_COUNT: usize = 2;
 /// The seeds are called at one in this many checks for an address.
 const CHECKS_PER_SEED_CALL: u32 = 3;
+
+/// This peer's source address, and the routing table's count of changes and of live peers. An eviction
+/// changes only the last.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct ZoneInputs(IpAddr, u64, usize);
 
 impl Ring {
     /// Returns this peer's id and its current address.
@@ -34,12 +39,17 @@ impl Ring {
         }
     }
 
-    /// Derives this peer's zone from its address, unless one is configured.
-    pub(super) fn refresh_default_zone(&self) {
+    /// Derives this peer's zone from its address, unless one is configured. That reads the whole routing
+    /// table, so it is skipped while the inputs equal `last_inputs`.
+    pub(super) fn refresh_default_zone(&self, last_inputs: &mut Option<ZoneInputs>) {
         let Some(own) = self.rpc.get_source_ip().filter(|_| self.config.zone.is_empty()) else {
             return;
         };
         let table = &mut self.membership.lock().table;
+        let inputs = ZoneInputs(own, table.get_change_count(), table.get_ring().len());
+        if last_inputs.replace(inputs) == Some(inputs) {
+            return;
+        }
         let others = table.list_others().filter(|record| !record.is_dead);
         let others: Vec<_> = others.map(|record| record.contact.address.ip()).collect();
         let zone = choose_default_zone(own, &others, &table.get_own_record().zone);

@@ -65,6 +65,7 @@ struct Gossiper {
     busy_destinations: BTreeSet<(SocketAddr, Option<PeerId>)>,
     exchanges: FuturesUnordered<BoxFuture<'static, Exchange>>,
     tick_count: u64,
+    zone_inputs: Option<super::address::ZoneInputs>,
 }
 
 pub(super) fn warn_if_incompatible<T>(destination: Destination, result: &Result<T, RpcError>) {
@@ -76,7 +77,7 @@ pub(super) fn warn_if_incompatible<T>(destination: Destination, result: &Result<
 impl Gossiper {
     fn handle_tick(&mut self) {
         self.ring.refresh_own_address();
-        self.ring.refresh_default_zone();
+        self.ring.refresh_default_zone(&mut self.zone_inputs);
         let runtime = self.ring.runtime.clone();
         let is_load_growing = self.ring.get_mean_load().is_growing_fast();
         let mut membership = self.ring.membership.lock();
@@ -328,6 +329,7 @@ impl Ring {
             busy_destinations: BTreeSet::new(),
             exchanges: FuturesUnordered::new(),
             tick_count: 0,
+            zone_inputs: None,
         };
         loop {
             gossiper.handle_tick();
