@@ -4,6 +4,7 @@
 pub mod arrivals;
 pub mod generator;
 pub mod plan;
+pub mod priority;
 pub mod readers;
 pub mod stations;
 pub mod uploads;

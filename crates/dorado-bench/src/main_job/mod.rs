@@ -27,6 +27,7 @@ use crate::{
     load::{
         parse_load,
         plan::Plan,
+        priority::PriorityGuard,
         readers::{ReaderPool, check_node_flags},
         stations::StationLoad,
         uploads::{Consoles, get_listener_flag},
@@ -145,6 +146,7 @@ pub async fn run_main_job(
     let churn = options.resolve_churn();
     let schedule = churn.generate_schedule(cluster.get_population(), 0, options.duration, seed)?;
     let peer_count = cluster.list_live_peers().len();
+    let _priority = cluster.is_local().then(|| PriorityGuard::acquire(peer_count));
     let workload = Workload::new(options.profile, options.stations.unwrap_or(peer_count as u32));
     let create_consoles = || Consoles::create(&cluster, &options.cluster, &workload);
     let consoles = (options.profile == Profile::Weather).then(create_consoles).transpose()?;
