@@ -30,6 +30,12 @@ pub trait Runtime: Send + Sync + 'static {
         self.now()
     }
 
+    /// Returns for how long the scheduler's thread has run on a CPU, and for how long it has waited for
+    /// one. It is `None` if the system does not tell.
+    fn read_cpu_times(&self) -> Option<(Duration, Duration)> {
+        None
+    }
+
     /// Completes once [`Runtime::now`] has reached `deadline`.
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
 

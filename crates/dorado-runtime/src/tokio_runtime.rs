@@ -1,6 +1,10 @@
 //! The production runtime.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    fs::File,
+    os::unix::fs::FileExt,
+    time::{Duration, SystemTime},
+};
 
 use futures::future::BoxFuture;
 
@@ -10,13 +14,16 @@ use crate::{Instant, Runtime};
 pub struct TokioRuntime {
     handle: tokio::runtime::Handle,
     origin: tokio::time::Instant,
+    /// Linux's scheduler statistics of the creating thread, which runs the tasks of a single-threaded runtime.
+    statistics_file: Option<File>,
 }
 
 impl TokioRuntime {
     /// Wraps the Tokio runtime of the calling task.
     pub fn from_current() -> TokioRuntime {
         let handle = tokio::runtime::Handle::current();
-        TokioRuntime { handle, origin: tokio::time::Instant::now() }
+        let statistics_file = File::open("/proc/thread-self/schedstat").ok();
+        TokioRuntime { handle, origin: tokio::time::Instant::now(), statistics_file }
     }
 }
 
@@ -27,6 +34,14 @@ impl Runtime for TokioRuntime {
 
     fn get_unix_time(&self) -> Duration {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn read_cpu_times(&self) -> Option<(Duration, Duration)> {
+        let mut buffer = [0; 64];
+        let length = self.statistics_file.as_ref()?.read_at(&mut buffer, 0).ok()?;
+        let fields = str::from_utf8(&buffer[..length]).ok()?.split_whitespace();
+        let mut times = fields.map_while(|field| field.parse().ok()).map(Duration::from_nanos);
+        times.next().zip(times.next())
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {

@@ -1,14 +1,16 @@
 //! Decides which requests a peer starts, queues or refuses. `docs/design/overload.md` has the design.
 //!
-//! A [`Scheduler`] bounds the requests of a coordinator's clients, and a [`HolderBacklog`] and a
-//! [`LagMeter`] those of other peers. A request counts until it ends, and no timer releases it. Every time
-//! is a reading of one monotonic clock.
+//! A [`Scheduler`] and a [`ContentionMeter`] bound the requests of a coordinator's clients, and a
+//! [`HolderBacklog`] and a [`LagMeter`] those of other peers. A request counts until it ends, and no timer
+//! releases it. Every time is a reading of one monotonic clock.
 
+mod contention;
 mod holder;
 mod lag;
 mod refusals;
 mod work_queue;
 
+pub use contention::{ContentionMeter, CpuTimes};
 pub use holder::{HolderBacklog, Priority};
 pub use lag::LagMeter;
 pub use refusals::RefusalHistory;
@@ -75,19 +77,30 @@ impl WorkClass {
     }
 }
 
-/// The refusal of a request, because those before it take too long.
+/// Why a coordinator refuses a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "this peer has {running_count} similar requests in progress and {waiting_count} queued, so this \
-     one would wait about {} ms", wait.as_millis()
-)]
-pub struct Overload {
-    /// The requests of its class that have started.
-    pub running_count: usize,
-    /// Those that have not.
-    pub waiting_count: usize,
-    /// The time that it has waited, and would still wait.
-    pub wait: Duration,
+pub enum Overload {
+    /// The requests before it take too long.
+    #[error(
+        "this peer has {running_count} similar requests in progress and {waiting_count} queued, so this \
+         one would wait about {} ms", wait.as_millis()
+    )]
+    Queue {
+        /// The requests of its class that have started.
+        running_count: usize,
+        /// Those that have not.
+        waiting_count: usize,
+        /// The time that it has waited, and would still wait.
+        wait: Duration,
+    },
+    /// The machine is saturated.
+    #[error(
+        "this peer's machine is overloaded: it waits for a CPU for {wait_percent}% of the time"
+    )]
+    Cpu {
+        /// The recent time in the kernel's run queue, in percent.
+        wait_percent: u8,
+    },
 }
 
 /// What a request asks for.
@@ -187,6 +200,12 @@ impl Scheduler {
     /// Returns the next request that has started or was refused.
     pub fn poll_decision(&mut self) -> Option<(WorkId, Result<(), Overload>)> {
         self.decisions.pop_front()
+    }
+
+    /// Returns for how long the oldest running request has been running.
+    pub fn get_request_age(&self, now: Duration) -> Duration {
+        let start_times = self.queues.iter().filter_map(WorkQueue::find_oldest_start_time);
+        start_times.min().map_or(Duration::ZERO, |time| now.saturating_sub(time))
     }
 
     /// Returns the requests that wait in any queue.

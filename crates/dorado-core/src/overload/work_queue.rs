@@ -127,6 +127,10 @@ impl WorkQueue {
         self.queued.count
     }
 
+    pub fn find_oldest_start_time(&self) -> Option<Duration> {
+        self.running.values().next().map(|running| running.start_time)
+    }
+
     fn has_room(&self) -> bool {
         self.counted.count < self.policy.min_count || self.counted.cost_bytes < self.window_bytes
     }
@@ -268,8 +272,11 @@ impl WorkQueue {
         now: Duration,
     ) {
         self.remove_waiting(id);
-        let overload =
-            Overload { running_count: self.running.len(), waiting_count: self.queued.count, wait };
+        let overload = Overload::Queue {
+            running_count: self.running.len(),
+            waiting_count: self.queued.count,
+            wait,
+        };
         decisions.push_back((id, Err(overload)));
         // Slow requests arrive rarely, also during an overload.
         self.shedding_end =

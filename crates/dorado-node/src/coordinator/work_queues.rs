@@ -9,7 +9,8 @@ use std::{
 };
 
 use dorado_core::overload::{
-    LinkState, Overload, Priority, Scheduler, TICK_INTERVAL, WorkId, WorkRequest,
+    ContentionMeter, CpuTimes, LinkState, Overload, Priority, Scheduler, TICK_INTERVAL, WorkId,
+    WorkRequest,
 };
 use dorado_net::{Progress, TrafficClass};
 use dorado_runtime::Instant;
@@ -39,6 +40,7 @@ impl Transfers {
 #[derive(Default)]
 struct State {
     scheduler: Scheduler,
+    contention: ContentionMeter,
     waiters: BTreeMap<WorkId, oneshot::Sender<Result<(), Overload>>>,
     transfers: BTreeMap<WorkId, Transfers>,
     is_ticking: bool,
@@ -82,11 +84,28 @@ impl WorkQueues {
         output
     }
 
+    /// Refuses a part of the requests while this peer's machine is saturated.
+    fn check_contention(&self) -> Result<(), Overload> {
+        let read_times = || {
+            let (run_time, wait_time) = self.rpc.runtime.read_cpu_times()?;
+            Some(CpuTimes { run_time, wait_time })
+        };
+        self.update_state(|State { scheduler, contention, refusal_count, .. }, now| {
+            contention.update_means(read_times, now);
+            let get_request_age = || scheduler.get_request_age(now);
+            let result = contention.admit_request(|| self.choose_priority(), get_request_age, now);
+            result.inspect_err(|_| *refusal_count += 1)
+        })
+    }
+
     /// Completes when `request` may start, or is refused.
     pub async fn admit_request(
         self: &Arc<Self>,
         request: WorkRequest,
     ) -> Result<WorkPermit, Overload> {
+        if request.timeout.is_some() {
+            self.check_contention()?;
+        }
         let (sender, receiver) = oneshot::channel();
         let (id, starts_ticks) = self.update_state(|state, now| {
             let id = state.scheduler.handle_request(request, now);
