@@ -150,9 +150,8 @@ def run_case(options, name):
         command += ["--data-root", directory, "--seed", str(options.seed)]
         command += [word for pair in values.items() for word in pair if word]
         command += ["--", "--range-size", "4MB"]
-        process = subprocess.Popen(
-            command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
-        )
+        with open((options.output_directory or directory) / f"{name}.txt", "w") as output:
+            process = subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE, text=True)
         timer = threading.Timer(options.timeout, process.send_signal, [signal.SIGINT])
         timer.start()
         start_time, phases, usage, line = time.monotonic(), [], [], ""
@@ -182,6 +181,7 @@ def main():
     parser.add_argument("--flags", default="", help="flags of main-job, as one argument")
     parser.add_argument("--timeout", type=int, default=600, help="of one case, in seconds")
     parser.add_argument("--max-characters", type=int, help="of one summary")
+    parser.add_argument("--output-directory", type=Path, help="keeps each full report as CASE.txt")
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.isolated:
