@@ -241,6 +241,22 @@ impl Region {
         slot.is_some_and(|slot| self.synced_mark.is_some_and(|mark| mark.is_for_slot(slot)))
     }
 
+    /// Returns the process of `peer` that has run Sync in this slot after the running one, `incarnation`,
+    /// did. It ran on a copy of this disk, because the running process has had this one since.
+    pub fn find_later_process(
+        &self,
+        peer: PeerId,
+        incarnation: Incarnation,
+    ) -> Option<Incarnation> {
+        let slot = &self.descriptor.slots[self.descriptor.find_slot(peer)?];
+        let mark = self.synced_mark.filter(|mark| mark.incarnation == incarnation)?;
+        // The first descriptor of a generation names its holders as synced, and may name an earlier process.
+        let is_later = slot.incarnation != incarnation
+            && slot.synced_epoch > Some(mark.entry_epoch)
+            && mark.get_generation() == self.descriptor.get_generation();
+        is_later.then_some(slot.incarnation)
+    }
+
     /// Returns true if `peer` would lose its vote without `is_restored`, because it may not stand in.
     pub fn needs_flag_to_vote(&self, peer: PeerId) -> bool {
         let trusted = Region { is_restored: false, ..self.clone() };
@@ -305,6 +321,33 @@ mod tests {
         };
         let states = [(true, None), (true, Some(SyncedMark::new(&descriptor, 0))), (false, None)];
         assert_eq!(states.map(needs_flag), [true, false, false]);
+    }
+
+    #[test]
+    fn only_a_sync_after_that_of_the_running_process_reveals_a_copy() {
+        let first = create_descriptor();
+        let (peer, mark) = (first.slots[0].contact.id, SyncedMark::new(&first, 0));
+        let next_generation = (1 << GENERATION_EPOCH_BITS) + 1;
+        for (running, named, entry_epoch, synced_epoch, expected) in [
+            (1, 2, 5, Some(5), Some(Incarnation(2))),
+            (1, 2, 5, Some(1), None),
+            (1, 2, 5, None, None),
+            (1, 1, 5, Some(5), None),
+            (3, 2, 5, Some(5), None),
+            (1, 2, next_generation, Some(next_generation), None),
+        ] {
+            let mut descriptor = Descriptor { epoch: entry_epoch, ..first.clone() };
+            descriptor.slots[0] = Slot {
+                incarnation: Incarnation(named),
+                entry_epoch,
+                synced_epoch,
+                ..first.slots[0]
+            };
+            let mut region =
+                Region::adopt_descriptor(Arc::new(descriptor), &Rectangle::default(), []);
+            region.finish_sync(mark);
+            assert_eq!(region.find_later_process(peer, Incarnation(running)), expected);
+        }
     }
 
     #[test]

@@ -385,11 +385,6 @@ async fn peers_in_their_first_process_catch_up_after_copies_have_run_in_their_pl
     for index in 0..COPY_COUNT {
         send_signal(cluster.get_pid(index), rustix::process::Signal::CONT);
     }
-    // The range refuses puts while the resumed peers catch up.
-    let client = cluster.create_client(13);
-    for (key, value) in &records {
-        wait_until("the put succeeds", async || client.put(key, value.clone()).await).await;
-    }
-    cluster.wait_for_repair(13, &records).await;
+    cluster.write_all_fragments(13, &records).await;
     wait_for_contents(&cluster, &records).await;
 }

@@ -76,6 +76,9 @@ impl RegionStore {
         if !self.save_adoption(&mut state, &previous_regions, &changed) {
             changed.clear();
         }
+        if let Err(error) = self.check_later_processes(&state, &changed) {
+            self.record_failure(&mut state, error);
+        }
         changed
     }
 

@@ -214,26 +214,53 @@ impl RegionStore {
         // The other process has learned of this one, so both are running. The one that was flagged first exits.
         let is_duplicate = has_flagged
             && shown.origin.is_some_and(|origin| origin.refuted_by == Some(self.incarnation));
-        if (is_new || has_flagged) && !is_recent && !is_duplicate {
-            self.start_lineage(state, rank);
-            return self.save_lineage(state);
-        }
         let has_synced = (state.regions.iter().filter_map(|piece| piece.value.region.synced_mark))
             .any(|mark| mark.incarnation == self.incarnation);
+        // A first answer has the position of an earlier process, unless this one has run long enough
+        // to have been copied.
         if !is_duplicate && !has_synced {
+            if (is_new || has_flagged) && !is_recent {
+                self.start_lineage(state, rank);
+                return self.save_lineage(state);
+            }
             return self.flag_regions(state, Rollback::Truncated, rank);
         }
-        // A Sync of this process may have relied on other old disks. Only a new incarnation repeats it.
+        let mut history = state.continuity.history.clone();
+        history.flagged_rank = rank;
+        self.save_rollback(history)?;
+        Err(if is_duplicate { StoreError::Duplicated } else { StoreError::Outdated })
+    }
+
+    /// Fails if a region in `rectangles` shows that a copy of this disk has run Sync in its place. That copy
+    /// may have stopped before it showed a position to any witness.
+    pub(super) fn check_later_processes(
+        &self,
+        state: &RegionState,
+        rectangles: &[Rectangle],
+    ) -> Result<(), StoreError> {
+        let refuted_by = (rectangles.iter().flat_map(|keys| state.regions.find_overlapping(keys)))
+            .find_map(|piece| {
+                piece.value.region.find_later_process(self.peer_id, self.incarnation)
+            });
+        if refuted_by.is_none() {
+            return Ok(());
+        }
+        let mut history = state.continuity.history.clone();
+        history.refuted_by = refuted_by;
+        self.save_rollback(history)?;
+        Err(StoreError::Outdated)
+    }
+
+    /// Makes the next incarnation flag every region. A Sync of this process may have relied on other old
+    /// disks, and only a new incarnation repeats it.
+    fn save_rollback(&self, history: History) -> Result<(), StoreError> {
         let mut batch = WriteBatch::default();
         batch.put_metadata(
             ROLLBACK_RECORD_NAME.to_vec(),
             Some(packing::encode(&Rollback::Truncated)),
         );
-        let mut history = state.continuity.history.clone();
-        history.flagged_rank = rank;
         batch.put_metadata(HISTORY_RECORD_NAME.to_vec(), Some(packing::encode(&history)));
-        self.store.write_batch(batch)?;
-        Err(if is_duplicate { StoreError::Duplicated } else { StoreError::Outdated })
+        self.store.write_batch(batch).map(drop)
     }
 
     /// Returns true if this process has flagged its regions, so that no witness can add anything.
