@@ -2,7 +2,7 @@
 //!
 //! The holders of the key `{station}/` keep the station's account, wherever its readings are. They charge
 //! whatever a coordinator requests and report the overdraft. The coordinator then settles the reservation
-//! at what was available. So all of them charge the same bytes, in whichever order requests arrive.
+//! at what its writes have used. So all of them charge the same bytes, in whichever order requests arrive.
 //! A settlement also passes the others' usage to a new holder, because a flood splits and moves its range.
 
 use dorado_core::{RangeId, region::Role};
@@ -46,7 +46,7 @@ impl Default for QuotaLedger {
 }
 
 impl QuotaLedger {
-    /// Sets the bytes of a reservation, or only lowers them if it is settled. Returns the usage of its account.
+    /// Sets the bytes of a reservation, unless it is settled. Returns the usage of its account.
     pub fn apply_reservation(&mut self, request: ReserveQuota, now: Instant) -> QuotaUsage {
         let ReserveQuota { account, id, byte_count, settlement } = request;
         let capacity_bytes = account.rate.byte_count.get();
@@ -55,16 +55,15 @@ impl QuotaLedger {
         let earned_bytes = account.rate.compute_earned_bytes(now.saturating_sub(update_time));
         let mut used_bytes = (used_bytes - earned_bytes).max(0.0);
         let (charged_bytes, is_settled) = self.reservations.get(&id).copied().unwrap_or_default();
-        if is_settled && settlement.is_some() && byte_count < charged_bytes {
-            self.reservations.insert(id, (byte_count, true));
-            used_bytes = (used_bytes - (charged_bytes - byte_count) as f64).max(0.0);
-        } else if !is_settled {
+        if !is_settled {
             let byte_count = byte_count.min(capacity_bytes);
             self.reservations.insert(id, (byte_count, settlement.is_some()));
             used_bytes -= charged_bytes as f64;
             unsettled_bytes -= charged_bytes as f64;
             match settlement.map(|reported_bytes| reported_bytes.min(capacity_bytes) as f64) {
-                Some(bytes) if bytes > used_bytes + ADOPTION_SHARE * capacity_bytes as f64 => {
+                Some(bytes)
+                    if bytes > used_bytes.max(0.0) + ADOPTION_SHARE * capacity_bytes as f64 =>
+                {
                     used_bytes = bytes
                 }
                 Some(_) => {}
@@ -101,20 +100,26 @@ mod tests {
 
     use super::*;
 
-    /// Applies a request of an account with 1,000 bytes in 10 s, and returns the overdraft.
     fn reserve_bytes(
         ledger: &mut QuotaLedger,
         request: (u64, u64, Option<u64>),
         time_s: u64,
     ) -> u64 {
+        apply_request(ledger, request, time_s).overdraft_bytes
+    }
+
+    /// Applies a request of an account with 1,000 bytes in 10 s.
+    fn apply_request(
+        ledger: &mut QuotaLedger,
+        request: (u64, u64, Option<u64>),
+        time_s: u64,
+    ) -> QuotaUsage {
         let (id, byte_count, settlement) = request;
         let rate =
             WriteRate { byte_count: 1000.try_into().unwrap(), period_s: 10.try_into().unwrap() };
         let account = QuotaAccount { station_hash: 7, rate };
         let now = Instant::default() + Duration::from_secs(time_s);
-        ledger
-            .apply_reservation(ReserveQuota { account, id, byte_count, settlement }, now)
-            .overdraft_bytes
+        ledger.apply_reservation(ReserveQuota { account, id, byte_count, settlement }, now)
     }
 
     #[test]
@@ -137,13 +142,21 @@ mod tests {
     }
 
     #[test]
-    fn refund_applies_once_in_any_order() {
-        let (settlement, refund) = ((1, 900, Some(0)), (1, 300, Some(0)));
-        for messages in [[settlement, refund, refund], [refund, settlement, (1, 900, None)]] {
-            let ledger = &mut QuotaLedger::default();
-            messages.into_iter().for_each(|message| _ = reserve_bytes(ledger, message, 0));
-            assert_eq!(reserve_bytes(ledger, (2, 1000, None), 0), 300);
-        }
+    fn late_settlement_keeps_the_bytes_that_were_earned_during_its_write() {
+        let ledger = &mut QuotaLedger::default();
+        reserve_bytes(ledger, (1, 1000, None), 0);
+        reserve_bytes(ledger, (1, 1000, Some(0)), 6);
+        assert_eq!(reserve_bytes(ledger, (2, 1000, None), 6), 400);
+    }
+
+    #[test]
+    fn unsettled_reservation_is_not_reported_as_usage() {
+        let ledger = &mut QuotaLedger::default();
+        reserve_bytes(ledger, (1, 600, None), 0);
+        let report = apply_request(ledger, (2, 600, None), 0).settled_bytes;
+        reserve_bytes(ledger, (1, 15, Some(0)), 0);
+        reserve_bytes(ledger, (2, 0, Some(report)), 0);
+        assert_eq!(reserve_bytes(ledger, (3, 1000, None), 0), 15);
     }
 
     #[test]

@@ -154,7 +154,8 @@ impl Coordinator {
         authority: &Authority,
         operation: Operation,
     ) -> Vec<WriteResult> {
-        let _refund = self.charge_writes(&mut writes, &mut results, authority).await;
+        let _refund =
+            self.charge_writes(&mut writes, &mut results, authority, operation.timeout).await;
         let operation = Arc::new(operation);
         let mut batch = Batch {
             operation: operation.clone(),

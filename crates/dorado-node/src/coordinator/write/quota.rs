@@ -95,9 +95,8 @@ impl Drop for QuotaRefund<'_> {
                 refunded_bytes.saturating_sub(self.max_lease_bytes.saturating_sub(balance));
             Some(balance + refunded_bytes - excess_bytes)
         });
-        if let Some(reservation) = self.reservation.as_mut().filter(|_| excess_bytes > 0) {
+        if let Some(reservation) = &mut self.reservation {
             reservation.granted_bytes = reservation.granted_bytes.saturating_sub(excess_bytes);
-            reservation.send_settlement();
         }
     }
 }
@@ -124,29 +123,24 @@ impl QuotaLeases {
 }
 
 /// A request for bytes. Dropping it settles it at `granted_bytes`, also if its write is cancelled.
+///
+/// Other ledgers adopt settled usage and never return it, so it lives until its refunds are known.
 struct Reservation<'a> {
     coordinator: &'a Coordinator,
     request: ReserveQuota,
     granted_bytes: u64,
-    /// The usage of the account before this reservation.
+    /// The usage of the account before this reservation, at `report_time`.
     settled_bytes: u64,
+    report_time: Instant,
     route: Option<Route>,
-    is_settled: bool,
 }
 
 impl Drop for Reservation<'_> {
     fn drop(&mut self) {
-        if !self.is_settled {
-            self.send_settlement();
-        }
-    }
-}
-
-impl Reservation<'_> {
-    fn send_settlement(&mut self) {
-        self.is_settled = true;
         let Coordinator { ring, runtime, quota_leases, .. } = self.coordinator;
-        let settlement = Some(self.settled_bytes);
+        let report_age = runtime.now().saturating_sub(self.report_time);
+        let earned_bytes = self.request.account.rate.compute_earned_bytes(report_age);
+        let settlement = Some(self.settled_bytes.saturating_sub(earned_bytes as u64));
         let settlement =
             ReserveQuota { byte_count: self.granted_bytes, settlement, ..self.request };
         quota_leases.own_ledger.lock().apply_reservation(settlement, runtime.now());
@@ -159,6 +153,31 @@ impl Reservation<'_> {
                 drop(ring.call_holder(&descriptor, index, &request, class, None));
             }
         });
+    }
+}
+
+impl Reservation<'_> {
+    /// Returns the usage that the holders of `home_key` report, or `None` after `max_timeout`. It returns
+    /// `None` earlier if no quorum of them is alive.
+    async fn wait_for_usage(
+        &mut self,
+        home_key: &Key,
+        max_timeout: Duration,
+    ) -> Option<QuotaUsage> {
+        let Coordinator { ring, runtime, timing, .. } = self.coordinator;
+        let (mut timeout, deadline) = (timing.failure_timeout, runtime.now() + max_timeout);
+        loop {
+            let operation = Operation::new(&ring.rpc, TrafficClass::Foreground, timeout);
+            let usage = runtime.run_with_timeout(timeout, self.request_usage(home_key, &operation));
+            let usage = usage.await;
+            let lacks_quorum = self.route.as_ref().is_some_and(|route| {
+                ring.get_suspected_slots(&route.descriptor).len() > SLOT_COUNT - COMMIT_QUORUM
+            });
+            timeout = (2 * timeout).min(deadline.saturating_sub(runtime.now()));
+            if usage.is_some() || lacks_quorum || timeout.is_zero() {
+                return usage;
+            }
+        }
     }
 
     /// Returns the usage that the holders of `home_key` report.
@@ -240,6 +259,7 @@ impl Coordinator {
         writes: &mut Vec<PendingWrite>,
         results: &mut [Option<WriteResult>],
         authority: &Authority,
+        write_timeout: Duration,
     ) -> Option<QuotaRefund<'_>> {
         let (station, rate) = self.find_station_rate(authority)?;
         for write in writes.extract_if(.., |write| measure_cost(write) > rate.byte_count.get()) {
@@ -268,8 +288,10 @@ impl Coordinator {
             // A grant that pays for no write would only be withheld from other coordinators.
             let min_bytes =
                 measure_cost(&writes[0]).saturating_sub(lease.balance_bytes.load(Relaxed));
-            let reservation = Box::pin(self.reserve_quota(station, request, min_bytes)).await;
-            let granted_bytes = refund.reservation.insert(reservation).granted_bytes;
+            let reservation =
+                Box::pin(self.reserve_quota(station, request, min_bytes, write_timeout)).await;
+            let granted_bytes = reservation.granted_bytes;
+            refund.reservation = (granted_bytes > 0).then_some(reservation);
             lease.balance_bytes.fetch_add(granted_bytes, Relaxed);
             *total_granted_bytes = total_granted_bytes.saturating_add(granted_bytes);
             if granted_bytes < missing_bytes {
@@ -298,29 +320,28 @@ impl Coordinator {
         station: &str,
         request: ReserveQuota,
         min_bytes: u64,
+        write_timeout: Duration,
     ) -> Reservation<'_> {
         let mut reservation = Reservation {
             coordinator: self,
             request,
             granted_bytes: 0,
             settled_bytes: 0,
+            report_time: self.runtime.now(),
             route: None,
-            is_settled: false,
         };
-        // It is not the client's timeout, because a short one would skip the holders.
-        let timeout = self.timing.failure_timeout;
-        let operation = Operation::new(&self.ring.rpc, TrafficClass::Foreground, timeout);
         let home_key = Key::from(format!("{station}/"));
-        let round = reservation.request_usage(&home_key, &operation);
-        let reported = self.runtime.run_with_timeout(timeout, round).await.unwrap_or_default();
+        // The first attempt ignores `write_timeout`, because a short one would skip the holders.
+        let reported =
+            reservation.wait_for_usage(&home_key, write_timeout / 2).await.unwrap_or_default();
         let own =
             self.quota_leases.own_ledger.lock().apply_reservation(request, self.runtime.now());
         let overdraft_bytes = own.overdraft_bytes.max(reported.overdraft_bytes);
         // This coordinator's ledger is the only record if all holders were replaced at once.
         reservation.settled_bytes = own.settled_bytes.max(reported.settled_bytes);
+        reservation.report_time = self.runtime.now();
         let available_bytes = request.byte_count.saturating_sub(overdraft_bytes);
         reservation.granted_bytes = if available_bytes < min_bytes { 0 } else { available_bytes };
-        reservation.send_settlement();
         reservation
     }
 }

@@ -1,6 +1,6 @@
 //! Rates, expiry and suspension of stations.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use dorado_client::{BatchCondition, BatchWrite, ConditionalWrite, PeerFile, Precondition};
 use dorado_http::count_spooled_uploads;
@@ -223,4 +223,27 @@ async fn refused_write_returns_its_bytes_to_the_account() {
     .await;
     let result = connect_station(&cluster, 0, &token).put("8812/b", value).await;
     assert_refused(result, 429, "may write 1000000 bytes");
+}
+
+#[tokio::test]
+async fn put_that_races_with_a_refused_write_does_not_cancel_its_refund() {
+    let cluster = Cluster::start(14, "").await;
+    let value = generate_value(0, 600_000);
+    for station in 0..30 {
+        let arguments = format!("credential --station {station} --rate 1MB/day");
+        let (token, key) = (create_secret(&cluster, &arguments).await, format!("{station}/a"));
+        let write = BatchWrite { key: format!("{station}/b"), value: Some(value.clone()) };
+        let condition = BatchCondition::Precondition(Precondition::IsPresent);
+        let refused = [&ConditionalWrite { write, condition }];
+        let [first_peer, second_peer] =
+            [0, 1].map(|index| connect_station(&cluster, index, &token));
+        let put_value = async || second_peer.put(&key, value.clone()).await;
+        let put_with_delay = async {
+            tokio::time::sleep(Duration::from_millis(station)).await;
+            wait_until("the second peer has the bytes", put_value).await
+        };
+        let (results, _) =
+            tokio::join!(first_peer.write_conditional_batch(&refused), put_with_delay);
+        assert!(results.unwrap()[0].is_err());
+    }
 }
