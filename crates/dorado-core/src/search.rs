@@ -58,6 +58,13 @@ impl Search {
         (self.asked.len() <= MAX_QUERY_COUNT && self.asked.insert(contact.id)).then_some(contact)
     }
 
+    /// Returns the next peer for which `is_preferred` holds, among those that should have the descriptor.
+    pub fn take_preferred(&mut self, is_preferred: impl Fn(PeerId) -> bool) -> Option<Contact> {
+        let contact = (self.list_nearest().take(PUBLICATION_COUNT))
+            .find(|contact| !self.asked.contains(&contact.id) && is_preferred(contact.id))?;
+        (self.asked.len() <= MAX_QUERY_COUNT && self.asked.insert(contact.id)).then_some(contact)
+    }
+
     /// Adds the peers that an answer names.
     pub fn add_records(&mut self, records: Vec<PeerRecord>) {
         for record in records.into_iter().take(SEARCH_WIDTH) {

@@ -48,6 +48,12 @@ define_timing!(timeout =>
     max_suspect_wait: timeout / 6,
     /// The longest time that a read waits for a slow source before it asks another.
     max_hedge_delay: timeout / 3,
+    /// How long a forwarded call waits for its response before it pings its destination.
+    forwarding_ping_interval: timeout / 12,
+    /// How long it waits for the answer to that, or for the destination's key, before it dials.
+    forwarding_timeout: timeout / 6,
+    /// The time in which the calls that are forwarded to one peer may cost as much as a dial.
+    forwarding_period: timeout * 20,
 
     // The health of other peers.
     /// How long reads rank a peer last after it was silent throughout a read.

@@ -22,13 +22,14 @@ use dorado_core::{
 };
 use dorado_net::Subject;
 use dorado_node::messages::{
-    ArchivePage, ArchiveRows, CheckOffer, CheckPeers, ConfirmCaching, DiscardArchivedRows,
-    DiscardFragments, FetchBlock, FetchCachedFragments, FetchInterval, FetchSegments, FindArchives,
-    FindUnlistedReplicas, InspectEntries, ListAbsentAddresses, ListAbsentWitnesses,
-    ListFormerHolders, ListFragments, ListHeldIntervals, ListPageEnds, MeasureSync,
-    OfferGeneration, PeerRequest, PrepareKeys, ProbeTraffic, QuotaAccount, ReadArchives,
-    ReadCutoffs, ReadVote, RecallPosition, RegisterArchive, ReleaseWrites, Request,
-    RequestAdmission, RequestClosure, ReserveQuota, ShownPosition, StoreArchive,
+    ArchivePage, ArchiveRows, CheckOffer, CheckPeers, ConfirmCaching, DeliverCall,
+    DiscardArchivedRows, DiscardFragments, FetchBlock, FetchCachedFragments, FetchInterval,
+    FetchSegments, FindArchives, FindPublicKey, FindUnlistedReplicas, ForwardCall, InspectEntries,
+    ListAbsentAddresses, ListAbsentWitnesses, ListFormerHolders, ListFragments, ListHeldIntervals,
+    ListPageEnds, MeasureSync, OfferGeneration, PeerRequest, PrepareKeys, ProbeTraffic,
+    QuotaAccount, ReadArchives, ReadCutoffs, ReadVote, RecallPosition, RegisterArchive,
+    ReleaseWrites, Request, RequestAdmission, RequestClosure, ReserveQuota, ShownPosition,
+    StoreArchive,
 };
 use dorado_node::{Node, ScanRequest, Write};
 use dorado_storage::MemoryFileSystem;
@@ -123,7 +124,7 @@ pub async fn read_rows(node: &Node) {
 }
 
 /// Returns the requests that peers send only under more load or data than the recording has.
-fn build_heavy_load_requests() -> [PeerRequest; 26] {
+fn build_heavy_load_requests() -> [PeerRequest; 29] {
     let holder = Contact { id: PeerId::default(), address: ([127, 0, 0, 1], 1).into() };
     let writes = Rows(vec![("key".into(), WriteId(1))]);
     let query = PageQuery {
@@ -136,6 +137,7 @@ fn build_heavy_load_requests() -> [PeerRequest; 26] {
         reads_values: true,
     };
     let first = Arc::new(dorado_core::Descriptor::new_first([(holder, Default::default()); _]));
+    let header = Default::default();
     let archive = Archive { copy_id: Some(1), ..Default::default() };
     [
         ProbeTraffic { reservation: Some((Rectangle::default(), 1)) }.into(),
@@ -174,6 +176,10 @@ fn build_heavy_load_requests() -> [PeerRequest; 26] {
         ListAbsentWitnesses.into(),
         ListAbsentAddresses.into(),
         MeasureSync.into(),
+        FindPublicKey(holder).into(),
+        ForwardCall { destination: holder, header, request: Default::default() }.into(),
+        DeliverCall { caller: holder.id, public_key: [0; 32], header, request: Default::default() }
+            .into(),
         ReadCutoffs(Rectangle::default()).into(),
         FindUnlistedReplicas(vec![Rectangle::default()]).into(),
         ReadVote(dorado_core::RangeId { rectangle: Rectangle::default(), epoch: 1 }).into(),

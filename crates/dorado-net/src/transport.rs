@@ -357,6 +357,22 @@ pub trait Transport: Send + Sync + 'static {
         None
     }
 
+    /// Returns the public key of `peer`, if there is an established connection to it.
+    fn find_public_key(&self, _peer: PeerId) -> Option<[u8; 32]> {
+        None
+    }
+
+    /// Returns a secret that only this peer and `peer` can derive, or `None` unless `public_key` is that
+    /// of `peer`.
+    fn derive_pair_key(&self, _peer: PeerId, _public_key: &[u8; 32]) -> Option<[u8; 32]> {
+        None
+    }
+
+    /// Returns the number of idle connections that stay open.
+    fn get_connection_capacity(&self) -> usize {
+        usize::MAX
+    }
+
     /// Returns the traffic counters.
     fn get_counters(&self) -> TrafficCounters;
 }

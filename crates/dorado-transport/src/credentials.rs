@@ -43,7 +43,7 @@ const ALGORITHMS: WebPkiSupportedAlgorithms = WebPkiSupportedAlgorithms {
 pub struct Credentials {
     peer_id: PeerId,
     pub(crate) invitation_id: KeyId,
-    peer_key: PeerKey,
+    pub(crate) peer_key: PeerKey,
     revocations: RevocationSet,
     wire_versions: RangeInclusive<u32>,
     pub(crate) client_config: Arc<ClientConfig>,
@@ -166,6 +166,7 @@ fn extract_public_key(certificate: &CertificateDer) -> Option<[u8; 32]> {
 #[derive(Clone, Copy)]
 pub(crate) struct PeerIdentity {
     pub peer: PeerId,
+    pub public_key: [u8; 32],
     pub invitation: KeyId,
 }
 
@@ -174,8 +175,10 @@ impl PeerIdentity {
     /// while another one's certificate is taken for it.
     fn from_chain(leaf: &CertificateDer, intermediates: &[CertificateDer]) -> Option<Self> {
         let [invitation] = intermediates else { return None };
+        let public_key = extract_public_key(leaf)?;
         Some(PeerIdentity {
-            peer: identity::derive_peer_id(&extract_public_key(leaf)?),
+            peer: identity::derive_peer_id(&public_key),
+            public_key,
             invitation: KeyId::from_public_key(&extract_public_key(invitation)?),
         })
     }

@@ -18,6 +18,7 @@ mod liveness;
 mod nat;
 mod outbox;
 mod pacer;
+mod pair_key;
 #[doc(hidden)]
 pub mod parsers;
 mod pool;

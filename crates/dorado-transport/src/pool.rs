@@ -15,13 +15,14 @@ use std::{
 };
 
 use dorado_core::{Contact, PeerId};
-use dorado_net::{CallError, ConnectionLimits, Destination, KeyId, PathKind, TrafficClass};
+use dorado_net::{CallError, ConnectionLimits, Destination, PathKind, TrafficClass};
 use rustc_hash::FxHashMap;
 use tokio::{sync::Notify, time::Instant};
 
 use crate::{
     TransportOptions,
     connection::Connection,
+    credentials::PeerIdentity,
     dial_queue::{DialCapacity, DialKey, DialQueue, FailureCost, MAX_WAITING_DIALS},
     listener::Handshakes,
     outbox::{Outbox, TotalLimits, TotalQueuedBytes},
@@ -50,8 +51,8 @@ struct Entry {
     handshake: Option<(PeerId, Instant)>,
     /// The version that the handshake negotiated.
     wire_version: Option<u32>,
-    /// The invitation that the other end showed in the handshake.
-    invitation: Option<KeyId>,
+    /// What the other end showed in the handshake.
+    identity: Option<PeerIdentity>,
     /// True if this end opened the socket, which for a dial through a relay it may not have.
     is_dialled: bool,
     /// True once the other end has sent a frame. A TLS 1.3 client completes its handshake before
@@ -143,8 +144,8 @@ impl Pool {
         others.map(|(_, connection)| connection).filter(|c| is_established(c.id)).cloned().collect()
     }
 
-    pub fn find_invitation(&self, peer: PeerId) -> Option<KeyId> {
-        self.entries.get(&self.by_peer.get(&peer)?.id)?.invitation
+    pub fn find_identity(&self, peer: PeerId) -> Option<PeerIdentity> {
+        self.entries.get(&self.by_peer.get(&peer)?.id)?.identity
     }
 
     pub fn find_path(&self, peer: PeerId) -> Option<PathKind> {
@@ -328,7 +329,7 @@ impl Pool {
             refused_at: None,
             handshake: None,
             wire_version: None,
-            invitation: None,
+            identity: None,
             is_dialled: false,
             is_confirmed: false,
             is_draining: false,
@@ -479,7 +480,7 @@ impl Pool {
         self.introductions.remove(&id);
         entry.is_dialled = is_dialled;
         entry.wire_version = Some(session.wire_version);
-        entry.invitation = Some(session.identity.invitation);
+        entry.identity = Some(session.identity);
         entry.handshake = Some((peer, Instant::now()));
         self.established_count += 1;
         let connection = entry.connection.clone();

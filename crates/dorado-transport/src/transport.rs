@@ -35,6 +35,7 @@ use crate::{
     listener::{bind_listener, run_listener},
     nat::{self, Nat},
     pacer::{DOWNLOAD_TARGET_MS, Pacers, UPLOAD_TARGET_MS},
+    pair_key::PairKeySource,
     pool::Pool,
     quic::{DirectEndpoint, JumpStartFactory, LinkShare},
     request_memory::RequestMemory,
@@ -146,6 +147,7 @@ impl Shared {
 pub struct SocketTransport {
     shared: Arc<Shared>,
     local_address: SocketAddr,
+    pair_keys: PairKeySource,
 }
 
 impl SocketTransport {
@@ -221,7 +223,8 @@ impl SocketTransport {
         if shared.nat.get_own_address().address.is_none() {
             shared.spawn_task(nat::run_address_discovery(shared.clone()));
         }
-        Ok(SocketTransport { local_address, shared })
+        let pair_keys = PairKeySource::new(&shared.credentials.peer_key);
+        Ok(SocketTransport { local_address, shared, pair_keys })
     }
 
     /// Returns the address of the listener, with the port that was chosen for port 0.
@@ -313,8 +316,20 @@ impl Transport for SocketTransport {
         let credentials = &self.shared.credentials;
         match peer == credentials.get_peer_id() {
             true => Some(credentials.invitation_id),
-            false => self.shared.pool.lock().find_invitation(peer),
+            false => Some(self.shared.pool.lock().find_identity(peer)?.invitation),
         }
+    }
+
+    fn find_public_key(&self, peer: PeerId) -> Option<[u8; 32]> {
+        Some(self.shared.pool.lock().find_identity(peer)?.public_key)
+    }
+
+    fn derive_pair_key(&self, peer: PeerId, public_key: &[u8; 32]) -> Option<[u8; 32]> {
+        self.pair_keys.derive_key(peer, public_key)
+    }
+
+    fn get_connection_capacity(&self) -> usize {
+        self.shared.options.get_connection_limits().idle_count
     }
 
     fn get_counters(&self) -> TrafficCounters {

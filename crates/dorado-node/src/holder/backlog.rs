@@ -37,7 +37,7 @@ impl Drop for BacklogCharge {
 /// How an admitted request counts in the backlog.
 #[derive(Default)]
 pub struct AdmittedRequest {
-    /// That of a write, which lasts until the write is durable.
+    /// That of a write or a forwarded call, which lasts until its response.
     _write_charge: Option<BacklogCharge>,
     /// The sender of a read.
     reader: Option<PeerId>,
@@ -66,6 +66,14 @@ impl Holder {
                 PeerRequest::FetchSegments(FetchSegments(_, priority))
                 | PeerRequest::FetchCachedFragments(FetchCachedFragments { priority, .. }),
             ) => (self.check_lag(*priority) && self.check_read_backlog(*priority)).then_some(read),
+            Request::Peer(PeerRequest::ForwardCall(_) | PeerRequest::FindPublicKey(_)) => {
+                self.has_backlog_room().then(|| AdmittedRequest {
+                    _write_charge: Some(self.charge_backlog(None, 2 * request_bytes)),
+                    ..read
+                })
+            }
+            // The request in it is admitted by itself, but the response is a copy without its charge.
+            Request::Peer(PeerRequest::DeliverCall(_)) => Some(read),
             // These complete a page that was admitted, and a refusal would make its keys missing.
             Request::Peer(
                 PeerRequest::FetchFragments(FetchFragments(_, true))
@@ -75,6 +83,11 @@ impl Holder {
             _ => Some(AdmittedRequest::default()),
         };
         admitted.ok_or(Refusal::Overloaded)
+    }
+
+    /// Returns false if other peers' requests use all the memory that they may.
+    pub fn has_backlog_room(&self) -> bool {
+        self.backlog.lock().admit_write(Priority::HIGHEST)
     }
 
     fn check_read_backlog(&self, priority: Priority) -> bool {

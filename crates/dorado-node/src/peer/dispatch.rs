@@ -1,19 +1,21 @@
 //! Routes each request to the component whose state it is about.
 //!
-//! Handlers are synchronous, except the one that forwards fragments. Each returns the store's
+//! Handlers are synchronous, except those that call other peers. Each returns the store's
 //! sequence number that its answer depends on, and the answer leaves only once that is durable.
 
 use bytes::Bytes;
 use dorado_core::{PeerId, RangeId, wire};
 use dorado_net::ResponseEncoder;
-use dorado_storage::Sequence;
 
 use super::Peer;
 use crate::{
     holder::RequestedKeys,
     rpc::{
         Outcome, Reply,
-        messages::{HeldIntervals, Message, PeerRequest, RangeRequest, Refusal, Request},
+        messages::{
+            DeliverCall, ForwardCall, HeldIntervals, Message, PeerRequest, RangeRequest, Refusal,
+            Request,
+        },
     },
 };
 
@@ -22,8 +24,11 @@ fn serve_request<M: Message>(
     request: M,
     handler: impl FnOnce(M) -> Outcome<M::Response>,
 ) -> Outcome<Bytes> {
-    let Reply { value, sequence } = handler(request)?;
-    Ok(Reply { value: wire::encode(&Ok::<_, Refusal>(value)), sequence })
+    handler(request).map(encode_reply::<M>)
+}
+
+fn encode_reply<M: Message>(Reply { value, sequence }: Reply<M::Response>) -> Reply<Bytes> {
+    Reply { value: wire::encode(&Ok::<_, Refusal>(value)), sequence }
 }
 
 /// Does the same for a handler whose answer does not depend on the disk.
@@ -31,9 +36,7 @@ fn serve_now<M: Message>(
     request: M,
     handler: impl FnOnce(M) -> Result<M::Response, Refusal>,
 ) -> Outcome<Bytes> {
-    serve_request(request, |request| {
-        Ok(Reply { value: handler(request)?, sequence: Sequence::default() })
-    })
+    serve_request(request, |request| handler(request).map(Reply::from))
 }
 
 pub async fn dispatch_request(
@@ -44,6 +47,8 @@ pub async fn dispatch_request(
 ) -> Bytes {
     let decoded = Request::decode(&request);
     let name = decoded.as_ref().ok().filter(|_| sender != peer.rpc.peer_id).map(Request::get_name);
+    // The response to a delivery counts as that to the request in it.
+    let name = name.filter(|name| *name != DeliverCall::NAME);
     let mut admitted = Default::default();
     let decoded = decoded.and_then(|decoded| {
         admitted = peer.holder.admit_request(sender, &decoded, request.len())?;
@@ -54,7 +59,7 @@ pub async fn dispatch_request(
             if let PeerRequest::Gossip(_) = request {
                 peer.ring.record_gossip_answer(sender);
             }
-            dispatch_peer_request(peer, request).await
+            dispatch_peer_request(peer, sender, request).await
         }
         // Revoked peers accept each other, and would otherwise go on with a range among themselves.
         Ok(Request::Range(..)) if peer.rpc.get_revocation_refusal().is_some() => {
@@ -84,11 +89,28 @@ pub async fn dispatch_request(
     payload
 }
 
-async fn dispatch_peer_request(peer: &Peer, request: PeerRequest) -> Outcome<Bytes> {
+async fn dispatch_peer_request(
+    peer: &Peer,
+    sender: PeerId,
+    request: PeerRequest,
+) -> Outcome<Bytes> {
     use PeerRequest as R;
     let Peer { rpc, ring, holder, coordinator, maintenance, .. } = peer;
     match request {
         R::ReadClock(body) => serve_now(body, |_| Ok(rpc.runtime.get_unix_time())),
+
+        R::FindPublicKey(body) => {
+            let public_key = Box::pin(rpc.handle_find_public_key(&body)).await;
+            serve_now(body, |_| Ok(public_key))
+        }
+        R::ForwardCall(body) => {
+            let response = Box::pin(rpc.handle_forward_call(sender, body)).await;
+            // Its length was unknown when the request was admitted.
+            Ok(encode_reply::<ForwardCall>(response.filter(|_| holder.has_backlog_room()).into()))
+        }
+        R::DeliverCall(body) => {
+            Ok(encode_reply::<DeliverCall>(Box::pin(rpc.handle_deliver_call(body)).await.into()))
+        }
 
         R::ReadCensus(body) => {
             let reply = Box::pin(peer.read_census()).await;

@@ -21,8 +21,22 @@ impl Ring {
         class: TrafficClass,
         progress: Option<Progress>,
     ) -> RpcFuture<M> {
+        self.call_near_range(contact, None, request, class, progress)
+    }
+
+    /// Does the same. Without a connection to `contact`, a holder of `descriptor` may forward the call.
+    fn call_near_range<M: Message>(
+        self: &Arc<Self>,
+        contact: Contact,
+        descriptor: Option<&Descriptor>,
+        request: &Encoded<M>,
+        class: TrafficClass,
+        progress: Option<Progress>,
+    ) -> RpcFuture<M> {
         let known = self.membership.lock().table.get_record(contact.id).map(|known| known.contact);
-        self.rpc.call_destination(known.unwrap_or(contact).into(), request, class, progress)
+        let proxy = self.choose_proxy(contact.id, descriptor, class, request.get_length());
+        let destination = known.unwrap_or(contact).into();
+        self.rpc.call_with_proxy(destination, proxy, request, class, progress)
     }
 
     /// Sends a control request to a peer.
@@ -57,7 +71,8 @@ impl Ring {
         class: TrafficClass,
         progress: Option<Progress>,
     ) -> RpcFuture<M> {
-        let first_call = self.call_peer(contact, request, class, progress.clone());
+        let first_call =
+            self.call_near_range(contact, Some(descriptor), request, class, progress.clone());
         let ring = self.clone();
         let descriptor = descriptor.clone();
         let request = request.clone();

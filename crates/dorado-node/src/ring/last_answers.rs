@@ -20,6 +20,9 @@ impl Ring {
             self.rpc.find_invitation(peer).or_else(|| self.find_last_answer(peer)?.invitation);
         let unix_time_s = self.runtime.get_unix_time().as_secs();
         self.last_answers.lock().insert(peer, LastAnswer { invitation, unix_time_s });
+        if let Some(round_trip) = self.rpc.find_round_trip(peer) {
+            self.rpc.forwarding.policy.lock().record_round_trip(round_trip);
+        }
     }
 
     pub fn find_last_answer(&self, peer: PeerId) -> Option<LastAnswer> {

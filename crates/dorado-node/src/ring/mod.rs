@@ -22,6 +22,7 @@ mod membership;
 mod offers;
 mod outcomes;
 mod peer_check;
+mod proxies;
 mod retention;
 mod revocations;
 mod search;

@@ -33,12 +33,21 @@ impl Ring {
         let mut cached = Vec::new();
         // A client waits for a first lookup. One of the peers that have the descriptor is probably
         // connected or without a NAT, and most of them are holders, which the client dials next.
-        let min_count = if lookup.known_epoch == 0 { PUBLICATION_COUNT } else { 0 };
-        let mut concurrent_count = CONCURRENT_QUERY_COUNT;
+        // Where handshakes cost more than round trips, one peer is asked at a time, a connected one first.
+        let avoids_dials = self.avoids_dials();
+        let (min_count, mut concurrent_count) = match (avoids_dials, lookup.known_epoch) {
+            (true, _) => (0, 1),
+            (false, 0) => (PUBLICATION_COUNT, CONCURRENT_QUERY_COUNT),
+            (false, _) => (0, CONCURRENT_QUERY_COUNT),
+        };
+        let is_preferred =
+            |peer| avoids_dials && self.is_connected(peer) && !self.is_suspected(peer);
         let mut hop_count = 0;
         while !is_found() {
             while queries.len() < concurrent_count.max(min_count)
-                && let Some(contact) = search.take_next(|peer| self.is_suspected(peer))
+                && let Some(contact) = search
+                    .take_preferred(is_preferred)
+                    .or_else(|| search.take_next(|peer| self.is_suspected(peer)))
             {
                 let query = self.send_control(contact, lookup.clone());
                 queries.push(query.map(move |result| (contact, hop_count + 1, result.ok())));

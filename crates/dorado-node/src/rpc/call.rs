@@ -9,9 +9,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use dorado_core::{Descriptor, wire};
+use dorado_core::{Contact, Descriptor, PeerId, wire};
 use dorado_net::{CallError, Destination, Progress, Span, TrafficClass};
-use dorado_runtime::Runtime;
+use dorado_runtime::{Instant, Runtime};
 use futures::{FutureExt, channel::oneshot, future::BoxFuture};
 
 use super::{
@@ -43,6 +43,16 @@ impl<M> Clone for Encoded<M> {
     }
 }
 
+impl<M> Encoded<M> {
+    pub fn get_length(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(super) fn into_bytes(self) -> Bytes {
+        self.0
+    }
+}
+
 impl<M: Into<PeerRequest>> Encoded<M> {
     pub fn for_peer(request: M) -> Self {
         Encoded(wire::encode(&Request::Peer(request.into())), PhantomData)
@@ -55,7 +65,7 @@ impl<M: Into<RangeRequest>> Encoded<M> {
     }
 }
 
-fn decode_response<M: Message>(
+pub(super) fn decode_response<M: Message>(
     response: Result<Bytes, CallError>,
 ) -> Result<M::Response, RpcError> {
     let decoded = wire::decode::<Result<M::Response, Refusal>>(&response?);
@@ -107,6 +117,18 @@ impl Rpc {
         destination: Destination,
         request: &Encoded<M>,
         class: TrafficClass,
+        progress: Option<Progress>,
+    ) -> RpcFuture<M> {
+        self.call_with_proxy(destination, None, request, class, progress)
+    }
+
+    /// Does the same, but tries the path through `proxy` first. Only a foreground call may have one.
+    pub fn call_with_proxy<M: Message>(
+        self: &Arc<Self>,
+        destination: Destination,
+        proxy: Option<Contact>,
+        request: &Encoded<M>,
+        class: TrafficClass,
         mut progress: Option<Progress>,
     ) -> RpcFuture<M> {
         let request = request.0.clone();
@@ -115,7 +137,13 @@ impl Rpc {
             true => self.call_locally(request),
             false => {
                 self.sent_bytes.record_message(M::NAME, request.len());
-                self.transport.call(destination, class, request, progress.clone())
+                match destination.peer.zip(proxy) {
+                    Some((id, proxy)) => {
+                        let contact = Contact { id, address: destination.address };
+                        self.call_through_proxy(contact, proxy, request, progress.clone())
+                    }
+                    None => self.transport.call(destination, class, request, progress.clone()),
+                }
             }
         };
         let rpc = self.clone();
@@ -136,19 +164,30 @@ impl Rpc {
             if is_long && result.is_ok() && rpc.runtime.now() > start + rpc.timing.stall_interval {
                 progress.iter().for_each(Progress::record_chunk);
             }
-            match (destination.peer, &result) {
-                (None, _) | (_, Err(RpcError::Transport(CallError::Refused(_)))) => {}
-                (Some(id), _) if id == rpc.peer_id => {}
-                (Some(id), Err(RpcError::Transport(error))) => rpc.update_health(|health, now| {
-                    health.handle_failure(id, start, now);
-                    if matches!(error, CallError::Absent(_)) {
-                        health.handle_absence(id);
-                    }
-                }),
-                (Some(id), _) => rpc.update_health(|health, now| health.handle_answer(id, now)),
+            if let Some(id) = destination.peer.filter(|id| *id != rpc.peer_id) {
+                rpc.record_outcome(id, start, &result);
             }
             result
         })
+    }
+
+    /// Tells the failure detector the `result` of a call to the peer `id` that began at `start`.
+    pub(super) fn record_outcome<T>(
+        &self,
+        id: PeerId,
+        start: Instant,
+        result: &Result<T, RpcError>,
+    ) {
+        match result {
+            Err(RpcError::Transport(CallError::Refused(_))) => {}
+            Err(RpcError::Transport(error)) => self.update_health(|health, now| {
+                health.handle_failure(id, start, now);
+                if matches!(error, CallError::Absent(_)) {
+                    health.handle_absence(id);
+                }
+            }),
+            _ => self.update_health(|health, now| health.handle_answer(id, now)),
+        }
     }
 
     fn call_locally(&self, request: Bytes) -> BoxFuture<'static, Result<Bytes, CallError>> {

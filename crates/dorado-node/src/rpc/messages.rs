@@ -197,6 +197,9 @@ define_requests!(PeerRequest {
     ArchiveRows -> (),
     StoreArchive -> (),
     MeasureSync -> Duration,
+    FindPublicKey -> Option<[u8; 32]>,
+    ForwardCall -> Option<AuthenticatedMessage>,
+    DeliverCall -> Option<AuthenticatedMessage>,
 });
 
 define_requests!(RangeRequest {
@@ -225,6 +228,45 @@ define_requests!(RangeRequest {
     RequestAdmission -> Admission,
     ReserveQuota -> QuotaUsage,
 });
+
+/// Asks a proxy for the public key of a destination, to which it connects if necessary.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FindPublicKey(pub Contact);
+
+/// What the tags of a forwarded request and of its response cover, besides the caller and the payload.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CallHeader {
+    /// By the caller's clock.
+    pub unix_time_ms: u64,
+    pub nonce: u64,
+    /// That of the caller, which the proxy and the destination must have too.
+    pub revocation_digest: u64,
+}
+
+/// An encoded request or response, with its keyed BLAKE3 hash under the key of the two ends.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct AuthenticatedMessage {
+    pub tag: [u8; 32],
+    #[serde(deserialize_with = "dorado_core::packing::deserialize_shared")]
+    pub payload: Bytes,
+}
+
+/// Asks a proxy to pass the sender's `request` to `destination`, and to return the response.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ForwardCall {
+    pub destination: Contact,
+    pub header: CallHeader,
+    pub request: AuthenticatedMessage,
+}
+
+/// Passes on the request of `caller`, which is connected to the sender.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DeliverCall {
+    pub caller: PeerId,
+    pub public_key: [u8; 32],
+    pub header: CallHeader,
+    pub request: AuthenticatedMessage,
+}
 
 /// Peers that have held slots.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

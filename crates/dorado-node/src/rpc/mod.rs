@@ -2,6 +2,7 @@
 //! learns from their outcomes.
 
 mod call;
+mod forwarding;
 pub mod messages;
 mod operation;
 mod reply;
@@ -54,6 +55,7 @@ pub struct Rpc {
     pub sent_bytes: sent_bytes::SentBytes,
     /// No other lock is taken while it is locked.
     pub slowdown_meter: Mutex<SlowdownMeter>,
+    pub forwarding: forwarding::Forwarding,
     transport: Arc<dyn Transport>,
     health: Mutex<PeerHealth>,
     revocation_refusal: Mutex<Option<(SocketAddr, CallError, u64)>>,
@@ -75,6 +77,7 @@ impl Rpc {
             transport: environment.transport.clone(),
             health: Mutex::new(PeerHealth::new(timing.clone())),
             sent_bytes: Default::default(),
+            forwarding: forwarding::Forwarding::new(environment.runtime.get_unix_time()),
             slowdown_meter: Mutex::new(SlowdownMeter::new(timing.clone())),
             revocation_refusal: Mutex::default(),
             revocations,
@@ -150,6 +153,10 @@ impl Rpc {
 
     pub fn find_round_trip(&self, peer: PeerId) -> Option<std::time::Duration> {
         self.transport.find_round_trip(peer)
+    }
+
+    pub fn get_connection_capacity(&self) -> usize {
+        self.transport.get_connection_capacity()
     }
 
     pub fn has_relayed(&self, peer: PeerId) -> bool {

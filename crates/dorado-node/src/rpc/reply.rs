@@ -27,3 +27,10 @@ impl From<AccessError> for Refusal {
         Refusal::Forbidden(error.to_string())
     }
 }
+
+/// An answer that does not depend on the disk.
+impl<T> From<T> for Reply<T> {
+    fn from(value: T) -> Reply<T> {
+        Reply { value, sequence: Sequence::default() }
+    }
+}

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use dorado_core::PeerId;
 use dorado_net::{CallError, MAX_MESSAGE_BYTES, Progress, TrafficClass};
 
-use super::{Call, Message, Network, State, Verdict};
+use super::{Call, Connection, Message, Network, State, Verdict};
 use crate::Process;
 
 const CHUNK_BYTES: usize = 16 << 10;
@@ -218,12 +218,20 @@ impl Network {
         };
         let server = state.hosts[target].listener.as_ref().and_then(|listener| {
             let is_expected = expected_id.is_none_or(|id| id == listener.peer_id);
-            is_expected.then_some((listener.process.clone(), listener.handler.clone()?))
+            is_expected.then_some((
+                listener.peer_id,
+                listener.process.clone(),
+                listener.handler.clone()?,
+            ))
         });
-        let Some((process, handler)) = server else {
+        let Some((peer_id, process, handler)) = server else {
             let error = CallError::Absent("connection was refused".into());
             return self.abandon_call(state, call_id, error);
         };
+        if !envelope.sending_process.is_killed() {
+            let caller = Connection { host_index: source, peer_id: caller_id };
+            state.use_connection(caller, Connection { host_index: target, peer_id });
+        }
         state
             .calls
             .entry(call_id)
@@ -251,6 +259,7 @@ impl Network {
         if state.hosts[target].is_silent || state.faults.is_blocked(target, source) {
             return state.mark_call_lost(call_id);
         }
+        state.close_connection(source, target);
         self.reset_call(call_id, state.generate_latency(target, source), error);
     }
 }

@@ -6,6 +6,7 @@
 //! handled after its caller has seen an error, as on a real network. The cost of a message does
 //! not depend on the number of hosts.
 
+mod connections;
 mod delivery;
 mod faults;
 pub(crate) mod link;
@@ -22,13 +23,19 @@ use std::{
 use bytes::Bytes;
 use dorado_core::{Contact, PeerId};
 use dorado_net::{
-    CallError, Destination, Progress, RequestHandler, TrafficClass, TrafficCounters, Transport,
+    CallError, Destination, PathKind, Progress, RequestHandler, TrafficClass, TrafficCounters,
+    Transport,
 };
 use futures::{FutureExt, channel::oneshot, future::BoxFuture};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHasher};
 
-use self::{delivery::Envelope, faults::Faults, link::Link};
+use self::{
+    connections::{Connection, create_public_key},
+    delivery::Envelope,
+    faults::Faults,
+    link::Link,
+};
 use crate::{Executor, Process, Random};
 pub use faults::{FaultId, Message, Verdict};
 
@@ -81,6 +88,8 @@ struct State {
     is_sweep_scheduled: bool,
     delivered_message_count: u64,
     delivery_hasher: FxHasher,
+    /// `None` if connections are not modelled.
+    connection_capacity: Option<usize>,
 }
 
 struct Host {
@@ -93,6 +102,8 @@ struct Host {
     /// True if the host, when it has no process, ignores requests rather than refusing them.
     is_silent: bool,
     counters: TrafficCounters,
+    /// Least recently used first.
+    connections: Vec<Connection>,
 }
 
 struct Listener {
@@ -150,6 +161,7 @@ impl Network {
                 is_sweep_scheduled: false,
                 delivered_message_count: 0,
                 delivery_hasher: FxHasher::default(),
+                connection_capacity: None,
             }),
         })
     }
@@ -165,6 +177,7 @@ impl Network {
             listener_ids: Vec::new(),
             is_silent: false,
             counters: TrafficCounters::default(),
+            connections: Vec::new(),
         });
         hosts.len() - 1
     }
@@ -198,6 +211,10 @@ impl Network {
     pub(crate) fn detach_process(&self, index: usize, is_silent: bool) {
         let mut state = self.state.lock();
         state.hosts[index].is_silent = is_silent;
+        match is_silent {
+            true => state.hosts[index].connections.clear(),
+            false => state.close_connections(index),
+        }
         let _listener = state.hosts[index].listener.take();
         drop(state);
     }
@@ -261,7 +278,8 @@ impl Network {
             now_ns - call.last_heard_ns >= self.silence_timeout_ns
                 || now_ns - call.started_ns >= CALL_AGE_LIMIT * self.silence_timeout_ns
         });
-        for (_, call) in expired_calls {
+        for (_, call) in Vec::from_iter(expired_calls) {
+            state.close_connection(call.source, call.target);
             let cause = if call.is_being_handled { "no response" } else { "connection is silent" };
             drop(call.result_sender.send(Err(CallError::Unreachable(cause.into()))));
         }
@@ -339,6 +357,30 @@ impl Transport for Endpoint {
         Box::pin(result_receiver.map(|result| {
             result.unwrap_or_else(|_| Err(CallError::Unreachable("simulation has ended".into())))
         }))
+    }
+
+    fn find_path(&self, peer: PeerId) -> Option<PathKind> {
+        self.network.state.lock().find_connection(self.index, peer).map(|_| PathKind::Direct)
+    }
+
+    fn find_round_trip(&self, peer: PeerId) -> Option<Duration> {
+        let state = self.network.state.lock();
+        let indexes = [self.index, state.find_connection(self.index, peer)?];
+        Some(indexes.into_iter().map(|index| 2 * state.hosts[index].options.latency).sum())
+    }
+
+    fn find_public_key(&self, peer: PeerId) -> Option<[u8; 32]> {
+        self.find_path(peer).map(|_| create_public_key(peer))
+    }
+
+    fn derive_pair_key(&self, peer: PeerId, public_key: &[u8; 32]) -> Option<[u8; 32]> {
+        let own_key = create_public_key(self.peer_id);
+        (*public_key == create_public_key(peer))
+            .then(|| std::array::from_fn(|index| own_key[index] ^ public_key[index]))
+    }
+
+    fn get_connection_capacity(&self) -> usize {
+        self.network.state.lock().connection_capacity.unwrap_or(usize::MAX)
     }
 
     fn get_counters(&self) -> TrafficCounters {

@@ -68,8 +68,11 @@ pub fn run_seed(seed: u64, skipped_faults: &[Fault]) -> Report {
 
 async fn run_plan(cluster: &Cluster, plan: &Plan) -> Result<(), Violation> {
     tracing::info!("{plan:?}");
-    if plan.has_retention {
+    if plan.has_retention || plan.connection_capacity.is_some() {
         cluster.set_unix_time(Cluster::START_UNIX_TIME);
+    }
+    if let Some(capacity) = plan.connection_capacity {
+        cluster.get_network().limit_connections(capacity);
     }
     let mut random = cluster.fork_random();
     for _ in 0..plan.peer_count {

@@ -13,6 +13,8 @@ use crate::{ClusterOptions, Fill, LinkOptions, Random, Slowness, SteadyLoad};
 
 /// The least storage limit that the product accepts.
 const FULL_NETWORK_LIMIT_BYTES: u64 = 1_000_000;
+/// With a higher latency of their hosts, few peers are near enough to forward calls.
+const MAX_NEARBY_LATENCY: Duration = Duration::from_millis(4);
 
 /// A check of liveness that follows the rounds.
 #[derive(Clone, Copy, Debug)]
@@ -79,6 +81,8 @@ pub(super) struct Plan {
     wall_clock_errors_s: Vec<i64>,
     /// The slowness of some machines during the rounds and in a phase after them, and their share.
     pub(super) slow_peers: Option<(Slowness, f64)>,
+    /// The connections that each host keeps open. With it, nearby peers forward their calls.
+    pub(super) connection_capacity: Option<usize>,
 }
 
 fn generate_weights<T: Copy>(
@@ -192,6 +196,7 @@ impl Plan {
             has_retention: false,
             wall_clock_errors_s: Vec::new(),
             slow_peers: None,
+            connection_capacity: None,
         };
         plan.add_final_check(random);
         // A steady load, a final check and that of a declared loss expect every key to stay writable.
@@ -205,6 +210,9 @@ impl Plan {
         plan.slow_peers = random.generate_bool(0.15).then(|| {
             (generate_slowness(random, failure_timeout), random.choose_item(&[0.33, 1.0]))
         });
+        plan.connection_capacity = (plan.max_latency <= MAX_NEARBY_LATENCY
+            && random.generate_bool(0.6))
+        .then(|| random.choose_item(&[6, 10, 14]));
         plan
     }
 

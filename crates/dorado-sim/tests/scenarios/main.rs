@@ -23,6 +23,7 @@ mod failed_disks;
 mod failure_detection;
 mod faults;
 mod fixture;
+mod forwarded_calls;
 mod full_holders;
 mod generation_offers;
 mod holder_search;

@@ -163,3 +163,18 @@ async fn request_is_not_sent_to_another_peer_at_the_address() {
     client.assert_echo(Destination { peer: None, ..destination }).await;
     assert_eq!(server.get_request_count(), 1);
 }
+
+#[tokio::test]
+async fn public_keys_from_the_connections_of_a_third_peer_give_two_peers_one_secret() {
+    let [first, second, proxy] =
+        [TestPeer::start().await, TestPeer::start().await, TestPeer::start().await];
+    let [first_id, second_id] = [&first, &second].map(|peer| peer.destination.peer.unwrap());
+    assert_eq!(proxy.find_public_key(first_id), None);
+    first.assert_echo(proxy.destination).await;
+    proxy.assert_echo(second.destination).await;
+    let [first_key, second_key] =
+        [first_id, second_id].map(|id| proxy.find_public_key(id).unwrap());
+    let secret = first.derive_pair_key(second_id, &second_key).unwrap();
+    assert_eq!(second.derive_pair_key(first_id, &first_key), Some(secret));
+    assert_ne!(proxy.derive_pair_key(first_id, &first_key), Some(secret));
+}

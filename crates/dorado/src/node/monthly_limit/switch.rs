@@ -131,6 +131,18 @@ impl Transport for TransportSwitch {
         self.get_transport()?.find_invitation(peer)
     }
 
+    fn find_public_key(&self, peer: PeerId) -> Option<[u8; 32]> {
+        self.get_transport()?.find_public_key(peer)
+    }
+
+    fn derive_pair_key(&self, peer: PeerId, public_key: &[u8; 32]) -> Option<[u8; 32]> {
+        self.get_transport()?.derive_pair_key(peer, public_key)
+    }
+
+    fn get_connection_capacity(&self) -> usize {
+        self.get_transport().map_or(usize::MAX, |transport| transport.get_connection_capacity())
+    }
+
     fn get_counters(&self) -> TrafficCounters {
         let offline = TrafficCounters {
             reachability: dorado_net::Reachability::Unknown,
