@@ -337,6 +337,11 @@ impl Store {
         self.engine.log.lock().last_sequence
     }
 
+    /// Returns the sequence of the last durable batch.
+    pub fn get_durable_sequence(&self) -> Sequence {
+        self.engine.log.lock().durable_sequence
+    }
+
     /// Returns the end of the log that the open found.
     pub fn get_initial_position(&self) -> LogPosition {
         self.initial_position

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use dorado_core::{
-    Descriptor, Entry, HashInterval, KeyInterval, WriteId, packed_block::PackedBlock,
+    Descriptor, Entry, HashInterval, Key, KeyInterval, WriteId, packed_block::PackedBlock,
     page::PageBuilder, row::find_fragment,
 };
 use dorado_storage::{RowView, ScanVisitor, Sequence};
@@ -23,6 +23,10 @@ pub struct PageVisitor<'a, 'b> {
     pub first_recent_sequence: Sequence,
     pub referral: Option<&'a mut ReferralPlan>,
     pub cached_writes: &'a [WriteId],
+    /// The page depends on the writes up to this one anyway, or they are durable.
+    pub base_sequence: Sequence,
+    /// The keys that had no entry at some time after that write. They are left out.
+    pub omitted_keys: &'b [Key],
     /// The last write that the page reflects.
     pub sequence: Sequence,
     /// Includes the visited keys whose fragments are absent.
@@ -52,6 +56,11 @@ impl ScanVisitor for PageVisitor<'_, '_> {
         let is_large = |entry: Entry| entry.get_fragment_length() >= MIN_LISTED_FRAGMENT_BYTES;
         if row.entry.is_none_or(is_large) || row.sequence >= self.first_recent_sequence {
             self.builder.mark_unsettled();
+        }
+        if row.sequence > self.base_sequence
+            && self.omitted_keys.iter().any(|key| **key == *row.key)
+        {
+            return ControlFlow::Continue(());
         }
         if let Some(entry) =
             row.entry.as_ref().filter(|entry| !self.descriptor.counters.is_purged(entry))

@@ -37,6 +37,14 @@ impl Holder {
             return Err(Refusal::Malformed(format!("{rectangle:?} is not in the range")));
         }
         let now = self.runtime.now();
+        // No answer has shown an entry that is not durable. So a client's read need not wait for that of a
+        // new key: it is served as if it had overtaken the accept. That holds only within one state of the
+        // region, and an overwritten entry is no longer known.
+        let base_sequence = self.regions.store.get_durable_sequence().max(held.sequence);
+        let omitted_keys = match minimum_role == Role::Synced && query.reads_values {
+            true => state.recent_writes.list_keys_inserted_after(base_sequence),
+            false => Vec::new(),
+        };
         let mut visitor = PageVisitor {
             builder: PageBuilder::new(&query, &content),
             hashes: query.hashes,
@@ -45,6 +53,8 @@ impl Holder {
             first_recent_sequence: state.recent_writes.get_first_sequence(now),
             referral: referral.as_mut(),
             cached_writes: &cached_writes,
+            base_sequence,
+            omitted_keys: &omitted_keys,
             sequence: held.sequence,
             lacking_keys: None,
         };
@@ -107,6 +117,8 @@ impl Holder {
             first_recent_sequence: Sequence::MAX,
             referral: None,
             cached_writes: &[],
+            base_sequence: Sequence::MAX,
+            omitted_keys: &[],
             sequence: held.sequence,
             lacking_keys: None,
         };

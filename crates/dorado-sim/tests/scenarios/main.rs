@@ -70,6 +70,7 @@ mod unequal_links;
 mod unknown_peers;
 mod unknown_ranges;
 mod unreferenced_fragments;
+mod unsynced_entries;
 mod witnesses;
 mod write_progress;
 mod write_queue;

@@ -180,6 +180,17 @@ impl Transaction<'_> {
         Ok(self.edits.get_mut(&key).expect("the row is loaded"))
     }
 
+    /// Returns the keys that have no entry before this transaction, and one after it.
+    fn list_inserted_keys(&self) -> Vec<Key> {
+        let is_insertion =
+            |edit: &RowEdit| edit.original.entry.is_none() && edit.edited.entry.is_some();
+        self.edits
+            .iter()
+            .filter(|(_, edit)| is_insertion(edit))
+            .map(|(key, _)| key.clone())
+            .collect()
+    }
+
     /// Adds the changed rows to `batch`, and applies their effect to `summary` and `changed_keys`.
     /// The row of an expired key is deleted, whatever its change was. Spares delete their own.
     fn write_rows(
@@ -257,6 +268,7 @@ impl RegionStore {
         let mut batch = WriteBatch::default();
         let mut summary = held.summary;
         let interval = &range.rectangle.interval;
+        let inserted_keys = transaction.list_inserted_keys();
         transaction.write_rows(
             held,
             interval,
@@ -275,6 +287,7 @@ impl RegionStore {
         let digest_change = summary.entry_digest.wrapping_sub(held.summary.entry_digest);
         state.digest_log.record_change(self.runtime.now(), &range.rectangle, digest_change);
         state.recent_writes.record_write(self.runtime.now(), sequence);
+        state.recent_writes.record_insertions(sequence, &inserted_keys);
         let held = state.regions.get_mut(&range.rectangle).expect("the range was checked");
         self.record_growth(held, &summary);
         held.summary = summary;
