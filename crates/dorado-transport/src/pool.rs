@@ -229,6 +229,11 @@ impl Pool {
         self.by_peer.get(&peer).filter(|connection| !connection.is_traversal())
     }
 
+    /// Returns the established connection to `peer`, if it traverses NATs.
+    pub fn find_traversal_connection(&self, peer: PeerId) -> Option<&Arc<Connection>> {
+        self.by_peer.get(&peer).filter(|connection| connection.is_traversal())
+    }
+
     /// Returns true if a connection to `peer` has completed its handshake, even one that drains.
     pub fn has_established_connection(&self, peer: PeerId) -> bool {
         self.entries.values().any(|entry| entry.handshake.is_some_and(|(other, _)| other == peer))

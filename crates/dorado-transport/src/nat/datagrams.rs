@@ -76,6 +76,10 @@ pub(crate) fn forward_datagram(
     payload: Bytes,
 ) -> Result<(), ConnectionError> {
     let (target, mut contents) = split_payload(&payload)?;
+    #[cfg(test)]
+    if shared.nat.is_forwarding_disabled.load(Ordering::Relaxed) {
+        return Ok(());
+    }
     if packet_bytes == ANNOUNCEMENT_MARKER {
         let forwarder_free_rate = measure_free_rate(shared);
         contents = packing::encode(&Announcement {
@@ -118,6 +122,15 @@ pub(crate) fn receive_datagram(
         send_datagram(shared, source, None);
     }
     Ok(())
+}
+
+/// Skips the announcement to `target` that is due now. It would cost a dial to the relay of `target`,
+/// which a connection that starts on a direct path never uses.
+pub(super) fn defer_announcement(shared: &Shared, target: PeerId) {
+    let own_relay_address = shared.nat.get_own_address().get_relay();
+    if let Some(route) = shared.nat.routes.lock().find_route(target) {
+        route.take_announcement(own_relay_address);
+    }
 }
 
 /// Sends an announcement to `target` if one is due, and `packets`, which have the given length each.

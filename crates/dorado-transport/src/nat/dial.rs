@@ -16,6 +16,7 @@ use rand::seq::SliceRandom;
 use tokio::sync::oneshot;
 
 use super::{
+    direct_start::spawn_punch,
     handshake::{HandshakeOffer, OfferedHandshake, answer_offer},
     reachability::is_private,
     service::{ConnectReply, Dialler, Request, call_connection, call_service},
@@ -221,6 +222,7 @@ async fn request_introduction(
     let dialler = own.get_direct().map_or(Dialler::Relayed(own.address), Dialler::Direct);
     let request = Request::Introduce { target, dialler, offer };
     let destination = Destination { address, peer: Some(relay) };
+    let mut relay_connection = None;
     let reply = {
         let mut pool = shared.pool.lock();
         pool.start_introduction(id, target);
@@ -229,6 +231,7 @@ async fn request_introduction(
             Some(session) => {
                 let connection = pool.add_accepted_connection(relay)?;
                 let reply = call_connection(&connection, &request);
+                relay_connection = Some(connection.clone());
                 tokio::spawn(run_connection(shared.clone(), connection, destination, Ok(session)));
                 reply.left_future()
             }
@@ -238,6 +241,14 @@ async fn request_introduction(
             }
         }
     };
+    let _punch_task = handshake.as_ref().and(shared.nat.get_public_endpoint()).map(|_| {
+        let request = Request::FindEndpoint(target);
+        let endpoint = match &relay_connection {
+            Some(connection) => call_connection(connection, &request).left_future(),
+            None => call_service(shared, destination, &request).right_future(),
+        };
+        spawn_punch(shared.clone(), endpoint)
+    });
     // The other dials of the same read first put their calls on the connections to their relays.
     tokio::task::yield_now().await;
     shared.pool.lock().evict_excess_connections(None);
@@ -264,8 +275,10 @@ async fn request_introduction(
         ConnectReply::OfferRequired => Ok(None),
         ConnectReply::Busy => Err(ConnectionError::Busy),
         ConnectReply::Handshake { server_flight } => {
-            let Some(handshake) = handshake else { return Ok(None) };
-            shared.pool.lock().record_relayed_packets(relay);
+            let Some(mut handshake) = handshake else { return Ok(None) };
+            if !handshake.has_direct_packet() {
+                shared.pool.lock().record_relayed_packets(relay);
+            }
             shared.nat.routes.lock().record_relay(target, relay).restart(Some(address));
             wait_for_socket(shared, id).await?;
             let dial = async { handshake.finish(&server_flight).await.map(Box::new) };
@@ -334,5 +347,11 @@ pub(super) async fn connect_to_dialler(
     };
     let Some(offer) = offer else { return Ok(ConnectReply::OfferRequired) };
     shared.nat.routes.lock().record_relay(peer, relay).restart(address);
+    // iroh sends a handshake only on the path of an earlier connection, which the dialler may have
+    // given up. A call makes that connection fail after a silence timeout, if it is dead.
+    let old_connection = shared.pool.lock().find_traversal_connection(peer).cloned();
+    if let Some(connection) = old_connection {
+        tokio::spawn(call_connection::<()>(&connection, &Request::Hello));
+    }
     answer_offer(shared, peer, offer).await.map_err(|error| error.to_string())
 }

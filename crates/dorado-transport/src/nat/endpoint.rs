@@ -20,6 +20,7 @@ use iroh::{
 
 use super::{
     datagrams::{RelayTransport, encode_address},
+    direct_start::{DirectPath, RELAYED_START_PROTOCOL},
     handshake::accept_connections,
     service::{EndpointKey, Nonce},
 };
@@ -114,9 +115,9 @@ impl QuicEndpoint {
     }
 
     /// Starts a handshake with `protocol`, and returns once the peer at `address` has refused it.
-    pub async fn send_handshake(&self, address: SocketAddr, protocol: &[u8]) {
-        // The handshake ends before the other end would have to prove that it has this key.
-        let id = iroh::SecretKey::generate().public();
+    /// That is before the peer would have to prove that it has `key`.
+    pub async fn send_handshake(&self, key: EndpointKey, address: SocketAddr, protocol: &[u8]) {
+        let Ok(id) = EndpointId::from_bytes(&key) else { return };
         let address = EndpointAddr::from_parts(id, [TransportAddr::Ip(address)]);
         let _ = self.0.connect(address, protocol).await;
     }
@@ -127,16 +128,25 @@ impl QuicEndpoint {
         sockets.find(|address| address.is_ipv4() == ip.is_ipv4()).map(|address| address.port())
     }
 
-    /// Connects to the endpoint `key` of `peer`, which expects `nonce`, through the route to that peer.
+    /// Connects to the endpoint `key` of `peer`, which expects `nonce`, through the route to that peer
+    /// and on `direct_path`. The connection takes the path on which the answer arrives.
     pub async fn connect(
         &self,
         peer: PeerId,
         key: EndpointKey,
         nonce: Nonce,
+        direct_path: DirectPath,
     ) -> io::Result<Connection> {
         let id = EndpointId::from_bytes(&key).map_err(io::Error::other)?;
-        let address = EndpointAddr::from_parts(id, [TransportAddr::Custom(encode_address(peer))]);
-        let options = ConnectOptions::new().with_additional_alpns(vec![nonce.to_vec()]);
+        let mut paths = vec![TransportAddr::Custom(encode_address(peer))];
+        let mut protocols = vec![nonce.to_vec()];
+        match direct_path {
+            DirectPath::Unknown => {}
+            DirectPath::Offered(address) => paths.push(TransportAddr::Ip(address)),
+            DirectPath::Failed => protocols.push(RELAYED_START_PROTOCOL.to_vec()),
+        }
+        let address = EndpointAddr::from_parts(id, paths);
+        let options = ConnectOptions::new().with_additional_alpns(protocols);
         let connecting = self.0.connect_with_opts(address, STREAM_PROTOCOL, options).await;
         connecting.map_err(io::Error::other)?.await.map_err(io::Error::other)
     }

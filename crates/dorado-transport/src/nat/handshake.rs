@@ -12,12 +12,21 @@ use std::{
 };
 
 use dorado_core::PeerId;
-use iroh::{Endpoint, endpoint::Incoming};
+use futures::{
+    FutureExt,
+    future::{MaybeDone, maybe_done},
+};
+use iroh::{
+    Endpoint,
+    endpoint::{Incoming, IncomingAddr},
+};
 use rustls::{ClientConnection, ServerConnection};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use super::{
+    datagrams::defer_announcement,
+    direct_start::{DirectPath, RELAYED_START_PROTOCOL},
     endpoint::QuicEndpoint,
     service::{ConnectReply, EndpointKey, Nonce},
 };
@@ -33,6 +42,8 @@ use crate::{
 #[derive(Serialize, Deserialize)]
 pub(super) struct HandshakeOffer {
     key: EndpointKey,
+    /// The public address of that endpoint, if it is known.
+    direct_address: Option<SocketAddr>,
     /// The target lists it among its QUIC protocols. The dialler accepts no handshake without one,
     /// so a packet with a forged source address costs it no state.
     nonce: Nonce,
@@ -55,10 +66,14 @@ fn receive_flight(tls: &mut rustls::Connection, mut flight: &[u8]) -> Result<(),
     Ok(())
 }
 
+fn is_direct(incoming: &Incoming) -> bool {
+    matches!(incoming.remote_addr(), IncomingAddr::Ip(_))
+}
+
 /// The dialler's end of a handshake. Dropping it withdraws the offer.
 pub(super) struct OfferedHandshake<'a> {
     tls: rustls::Connection,
-    incoming: oneshot::Receiver<Incoming>,
+    incoming: MaybeDone<oneshot::Receiver<Incoming>>,
     guard: OfferGuard<'a>,
 }
 
@@ -79,22 +94,36 @@ impl<'a> OfferedHandshake<'a> {
         let key = QuicEndpoint::get_or_start(shared).await?.get_key();
         let config = shared.credentials.client_config.clone();
         let mut tls = ClientConnection::new(config, address.ip().into())?.into();
-        let offer =
-            HandshakeOffer { key, nonce: rand::random(), client_flight: take_flight(&mut tls)? };
+        let direct_address = shared.nat.get_public_endpoint().map(|endpoint| endpoint.address);
+        let offer = HandshakeOffer {
+            key,
+            direct_address,
+            nonce: rand::random(),
+            client_flight: take_flight(&mut tls)?,
+        };
         let (sender, incoming) = oneshot::channel();
         shared.nat.open_offers.lock().insert(offer.nonce, sender);
+        let incoming = maybe_done(incoming);
         Ok((OfferedHandshake { tls, incoming, guard: OfferGuard(shared, offer.nonce) }, offer))
+    }
+
+    /// Returns true if the target's first QUIC packet has arrived, and not through a relay.
+    pub fn has_direct_packet(&mut self) -> bool {
+        (&mut self.incoming).now_or_never();
+        matches!(&self.incoming, MaybeDone::Done(Ok(incoming)) if is_direct(incoming))
     }
 
     /// Applies the target's reply, and returns the session once its first QUIC packet has arrived.
     pub async fn finish(self, server_flight: &[u8]) -> Result<Session, ConnectionError> {
-        let OfferedHandshake { mut tls, incoming, guard } = self;
+        let OfferedHandshake { mut tls, mut incoming, guard } = self;
         receive_flight(&mut tls, server_flight)?;
-        let incoming = incoming.await.map_err(|_| ConnectionError::Shutdown)?;
+        (&mut incoming).await;
+        let MaybeDone::Done(Ok(incoming)) = incoming else { return Err(ConnectionError::Shutdown) };
+        let is_relayed = !is_direct(&incoming);
         let connection = incoming.accept().map_err(io::Error::from)?.into_0rtt();
         let streams = connection.open_bi().await.map_err(io::Error::from)?;
         let connection = TraversalConnection::Accepted(connection);
-        let socket = QuicStream::create_socket(guard.0, connection, streams);
+        let socket = QuicStream::create_socket(guard.0, connection, streams, is_relayed);
         Session::establish(socket, tls, &guard.0.credentials).await
     }
 }
@@ -105,9 +134,13 @@ pub(super) async fn accept_connections(shared: Weak<Shared>, endpoint: Endpoint)
         && let Some(shared) = shared.upgrade()
     {
         let protocols = incoming.decrypt().and_then(|initial| initial.alpns());
-        let nonce = protocols.and_then(|protocols| {
-            protocols.map_while(Result::ok).find_map(|name| Nonce::try_from(&*name).ok())
-        });
+        let protocols = Vec::from_iter(protocols.into_iter().flatten().map_while(Result::ok));
+        let is_path_allowed =
+            !is_direct(&incoming) || protocols.iter().all(|name| *name != RELAYED_START_PROTOCOL);
+        let nonce = protocols
+            .iter()
+            .find_map(|name| Nonce::try_from(&**name).ok())
+            .filter(|_| is_path_allowed);
         match nonce.and_then(|nonce| shared.nat.open_offers.lock().remove(&nonce)) {
             Some(sender) => drop(sender.send(incoming)),
             None => incoming.ignore(),
@@ -137,15 +170,25 @@ pub(super) async fn answer_offer(
     }
     let shared = shared.clone();
     tokio::spawn(async move {
+        let HandshakeOffer { key, direct_address, nonce, .. } = offer;
+        let direct_path = DirectPath::select(&shared, key, direct_address);
+        let is_direct_tried = matches!(direct_path, DirectPath::Offered(_));
+        if is_direct_tried {
+            defer_announcement(&shared, peer);
+        }
         let handshake = slot.run_until_evicted(async {
             let endpoint = QuicEndpoint::get_or_start(&shared).await?;
-            let connection = endpoint.connect(peer, offer.key, offer.nonce).await?;
+            let connection = endpoint.connect(peer, key, nonce, direct_path).await?;
+            let is_relayed = !connection.paths().iter().any(|path| path.is_ip());
             let streams = connection.accept_bi().await.map_err(io::Error::from)?;
             let connection = TraversalConnection::Connected(connection);
-            let socket = QuicStream::create_socket(&shared, connection, streams);
+            let socket = QuicStream::create_socket(&shared, connection, streams, is_relayed);
             Session::establish(socket, tls, &shared.credentials).await.map(Box::new)
         });
         let session = apply_timeout(2 * shared.get_silence_timeout(), handshake).await;
+        if session.as_ref().is_err_and(ConnectionError::is_silence) && is_direct_tried {
+            shared.nat.failed_direct_starts.lock().insert(key);
+        }
         run_accepted_session(shared, slot, source, session).await;
     });
     Ok(reply)

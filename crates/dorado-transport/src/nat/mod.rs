@@ -8,6 +8,7 @@
 mod datagram_queue;
 mod datagrams;
 mod dial;
+mod direct_start;
 mod endpoint;
 mod firewall;
 mod handshake;
@@ -53,8 +54,8 @@ pub(crate) async fn register_once(
     shared: &std::sync::Arc<crate::transport::Shared>,
     relay: dorado_net::Destination,
 ) -> Result<(), dorado_net::CallError> {
-    let request = service::Request::Register { current_offer: None, is_renewal: false };
-    service::call_service::<service::RegisterReply>(shared, relay, &request).await.map(drop)
+    let relay = dorado_core::Contact { id: relay.peer.unwrap(), address: relay.address };
+    registration::send_registration(shared, relay, None, false).await.map(drop)
 }
 
 /// Makes this peer a client of `relay`, without a probe.
@@ -85,6 +86,17 @@ pub(crate) async fn send_first_packet(
 #[cfg(test)]
 pub(crate) async fn start_endpoint(shared: &std::sync::Arc<crate::transport::Shared>) {
     endpoint::QuicEndpoint::get_or_start(shared).await.unwrap();
+}
+
+/// Returns the observed address of the QUIC endpoint, and replaces it if there is a `new_address`.
+#[cfg(test)]
+pub(crate) fn exchange_public_address(
+    shared: &crate::transport::Shared,
+    new_address: Option<SocketAddr>,
+) -> Option<SocketAddr> {
+    let mut endpoint = shared.nat.public_endpoint.lock();
+    let address = &mut endpoint.as_mut()?.address;
+    Some(std::mem::replace(address, new_address.unwrap_or(*address)))
 }
 
 /// Returns the relay through which `peer` was last heard, if it has announced that route.
@@ -146,6 +158,10 @@ pub(crate) struct Nat {
     /// The dials that wait for their destination to connect to this peer.
     awaited_sessions: Mutex<FxHashMap<PeerId, oneshot::Sender<Box<Session>>>>,
     observations: Mutex<observation::Observations>,
+    /// The result of the last observation.
+    public_endpoint: Mutex<Option<direct_start::PublicEndpoint>>,
+    /// The endpoints of the last diallers that have not answered a handshake that was also sent directly.
+    failed_direct_starts: Mutex<recent_set::RecentSet<service::EndpointKey>>,
     pub clients: Mutex<registration::Clients>,
     /// The last peers that have answered a dial themselves, each with that address.
     pub dialled_listeners: Mutex<recent_set::RecentSet<dorado_core::Contact>>,
@@ -167,6 +183,9 @@ pub(crate) struct Nat {
     /// Leaves the endpoint without UDP sockets, so that its connections stay relayed.
     #[cfg(test)]
     pub is_punching_disabled: AtomicBool,
+    /// Makes this relay introduce peers, and drop their packets.
+    #[cfg(test)]
+    pub is_forwarding_disabled: AtomicBool,
     pub punched_connection_count: AtomicU64,
     pub relayed_connection_count: AtomicU64,
     pub forwarded_bytes: AtomicU64,
@@ -193,6 +212,8 @@ impl Nat {
             pending_probe: Mutex::default(),
             awaited_sessions: Mutex::default(),
             observations: Mutex::default(),
+            public_endpoint: Mutex::default(),
+            failed_direct_starts: Mutex::default(),
             clients: Mutex::default(),
             dialled_listeners: Mutex::default(),
             open_offers: Mutex::default(),
@@ -207,6 +228,8 @@ impl Nat {
             endpoint: OnceCell::new(),
             #[cfg(test)]
             is_punching_disabled: AtomicBool::new(false),
+            #[cfg(test)]
+            is_forwarding_disabled: AtomicBool::new(false),
             punched_connection_count: AtomicU64::new(0),
             relayed_connection_count: AtomicU64::new(0),
             forwarded_bytes: AtomicU64::new(0),
@@ -215,6 +238,10 @@ impl Nat {
 
     pub fn get_own_address(&self) -> OwnAddress {
         *self.own_address.borrow()
+    }
+
+    fn get_public_endpoint(&self) -> Option<direct_start::PublicEndpoint> {
+        *self.public_endpoint.lock()
     }
 
     pub fn get_source_ip(&self) -> Option<IpAddr> {

@@ -7,6 +7,7 @@ use dorado_net::Reachability;
 use tokio::time::timeout;
 
 use super::{
+    direct_start::PublicEndpoint,
     endpoint::QuicEndpoint,
     reachability::keep_or_select_listener,
     service::{Nonce, Request, call_service},
@@ -49,7 +50,8 @@ async fn observe_address(
 ) -> Option<SocketAddr> {
     let nonce = rand::random();
     call_service::<()>(shared, observer.into(), &Request::Observe(nonce)).await.ok()?;
-    let handshake = endpoint.send_handshake(observer.address, &nonce);
+    let key = *iroh::SecretKey::generate().public().as_bytes();
+    let handshake = endpoint.send_handshake(key, observer.address, &nonce);
     timeout(shared.get_silence_timeout(), handshake).await.ok()?;
     call_service(shared, observer.into(), &Request::ReadObservation(nonce)).await.ok()?
 }
@@ -70,6 +72,8 @@ pub(super) async fn run_observations(shared: &Arc<Shared>) {
                     break;
                 }
             }
+            *shared.nat.public_endpoint.lock() =
+                address.map(|address| PublicEndpoint { key: endpoint.get_key(), address });
             // Many routers keep the port, so the local one is the best guess.
             let observed_ip = *shared.nat.observed_ip.lock();
             let address =

@@ -12,6 +12,7 @@ use tokio::{
 };
 
 use super::{
+    direct_start::PublicEndpoint,
     reachability::{find_other_listener, record_observed_ip, select_listener},
     relay_delay::{find_faster_relay, list_other_relays},
     relay_load::{RelayOffer, create_offer},
@@ -27,10 +28,14 @@ const WARNING_FAILURE_COUNT: u32 = 20;
 /// The other relays that a client asks after it has taken a new one. It asks one at each renewal.
 const INITIAL_COMPARISON_COUNT: usize = 3;
 
-/// The clients of this relay with the end of each registration, and the last peers that were clients
-/// of any relay.
+struct Registration {
+    expires_at: Instant,
+    endpoint: Option<PublicEndpoint>,
+}
+
+/// The clients of this relay, and the last peers that were clients of any relay.
 #[derive(Default)]
-pub(crate) struct Clients(FxHashMap<PeerId, Instant>, super::recent_set::RecentSet<PeerId>);
+pub(crate) struct Clients(FxHashMap<PeerId, Registration>, super::recent_set::RecentSet<PeerId>);
 
 impl Clients {
     pub fn has_relayed(&self, peer: PeerId) -> bool {
@@ -41,9 +46,13 @@ impl Clients {
         self.1.insert(client);
     }
 
+    pub(super) fn find_endpoint(&self, client: PeerId) -> Option<PublicEndpoint> {
+        self.0.get(&client)?.endpoint
+    }
+
     pub fn count_clients(&mut self) -> usize {
         let now = Instant::now();
-        self.0.retain(|_, expires_at| *expires_at > now);
+        self.0.retain(|_, registration| registration.expires_at > now);
         self.0.len()
     }
 }
@@ -55,6 +64,7 @@ pub(super) async fn register_client(
     observed_ip: IpAddr,
     current_offer: Option<RelayOffer>,
     is_renewal: bool,
+    endpoint: Option<PublicEndpoint>,
 ) -> Result<RegisterReply, String> {
     let interval = shared.options.silence_timeout;
     let get_address = || {
@@ -74,7 +84,8 @@ pub(super) async fn register_client(
         if current_offer.is_some_and(|current_offer| !offer.is_better_than(current_offer)) {
             return Err("the current relay is as good".to_owned());
         }
-        clients.0.insert(client, Instant::now() + interval + interval / 2);
+        let expires_at = Instant::now() + interval + interval / 2;
+        clients.0.insert(client, Registration { expires_at, endpoint });
         clients.remember_client(client);
     }
     pin_connection(shared, client);
@@ -91,13 +102,14 @@ fn pin_connection(shared: &Shared, peer: PeerId) {
     shared.pool.lock().pin_connection(peer, 2 * shared.options.silence_timeout);
 }
 
-fn send_registration(
+pub(super) fn send_registration(
     shared: &Arc<Shared>,
     relay: Contact,
     current_offer: Option<RelayOffer>,
     is_renewal: bool,
 ) -> impl Future<Output = Result<RegisterReply, CallError>> {
-    call_service(shared, relay.into(), &Request::Register { current_offer, is_renewal })
+    let endpoint = shared.nat.get_public_endpoint();
+    call_service(shared, relay.into(), &Request::Register { current_offer, is_renewal, endpoint })
 }
 
 /// Keeps this peer registered with a relay whenever a probe has found that it needs one.

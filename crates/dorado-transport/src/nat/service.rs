@@ -11,8 +11,8 @@ use dorado_net::{CallError, Destination, Reachability, TrafficClass};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    dial, handshake::HandshakeOffer, reachability, registration, relay_load::RelayOffer,
-    routes::Announcement,
+    dial, direct_start::PublicEndpoint, handshake::HandshakeOffer, reachability, registration,
+    relay_load::RelayOffer, routes::Announcement,
 };
 use crate::{
     connection::{Connection, PendingCall},
@@ -32,7 +32,11 @@ pub(super) enum Request {
     /// Asks a peer to be the caller's relay, unless `current_offer` is as good as its own. A
     /// renewal is answered after a silence timeout, so that the connection stays busy and its
     /// failure is noticed. The response is a [`RegisterReply`].
-    Register { current_offer: Option<RelayOffer>, is_renewal: bool },
+    Register {
+        current_offer: Option<RelayOffer>,
+        is_renewal: bool,
+        endpoint: Option<PublicEndpoint>,
+    },
     /// Asks a relay to pass a `Connect` to `target`. The response is a [`ConnectReply`].
     Introduce { target: PeerId, dialler: Dialler, offer: Option<HandshakeOffer> },
     /// Tells a peer that `peer` wants a connection: through NATs if there is an `offer`, and otherwise
@@ -49,6 +53,9 @@ pub(super) enum Request {
     Dial(Contact),
     /// Loads the caller's uplink in order to measure it. The response is `()`.
     Padding(Bytes),
+    /// Asks a relay for the endpoint that a client has registered. The response is an
+    /// `Option<PublicEndpoint>`.
+    FindEndpoint(PeerId),
 }
 
 /// How the peer that wants a connection is reached.
@@ -151,10 +158,20 @@ pub(crate) async fn answer_request(
                     .await?,
             )
         }
-        Request::Register { current_offer, is_renewal } => wire::encode(
-            &registration::register_client(&shared, sender, observed_ip, current_offer, is_renewal)
-                .await?,
+        Request::Register { current_offer, is_renewal, endpoint } => wire::encode(
+            &registration::register_client(
+                &shared,
+                sender,
+                observed_ip,
+                current_offer,
+                is_renewal,
+                endpoint,
+            )
+            .await?,
         ),
+        Request::FindEndpoint(client) => {
+            wire::encode(&shared.nat.clients.lock().find_endpoint(client))
+        }
         Request::Introduce { target, dialler, offer } => {
             wire::encode(&dial::introduce_peer(&shared, sender, target, dialler, offer).await?)
         }

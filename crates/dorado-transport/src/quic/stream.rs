@@ -160,8 +160,9 @@ impl QuicStream {
         shared: &Arc<Shared>,
         connection: TraversalConnection,
         streams: (SendStream, RecvStream),
+        is_relayed: bool,
     ) -> Socket {
-        let is_relayed = Arc::new(AtomicBool::new(true));
+        let is_relayed = Arc::new(AtomicBool::new(is_relayed));
         let watcher = watch_paths(shared.clone(), connection.clone(), is_relayed.clone());
         let path_watcher = tokio::spawn(watcher).abort_handle();
         let connection = QuicConnection::Traversal { connection, is_relayed, path_watcher };

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use tokio::{net::UdpSocket, time::timeout};
 
 use super::*;
-use crate::listener::HandshakeSlot;
+use crate::{listener::HandshakeSlot, nat::exchange_public_address};
 
 const MIGRATED_IP: [u8; 4] = [127, 0, 0, 77];
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -359,6 +359,81 @@ async fn redial_of_a_punched_connection_leaves_no_incomplete_handshake() {
         let is_closed = || get_counters().all(|counters| counters.open_connection_count == 1);
         wait_until("the connection is closed", is_closed).await;
     }
+}
+
+/// Returns a relay, a caller and a callee that have observed addresses, and the address of the caller.
+async fn start_observed_pair(silence_timeout: Duration) -> ([TestPeer; 3], SocketAddr) {
+    let relay = start_public_peer(32).await;
+    let [caller, callee] = [
+        start_discovering_peer(silence_timeout).await,
+        start_discovering_peer(silence_timeout).await,
+    ];
+    let find_address = |peer: &TestPeer| exchange_public_address(peer.get_shared(), None);
+    for peer in [&caller, &callee] {
+        peer.assert_echo(relay.destination).await;
+        wait_until("the address is observed", || find_address(peer).is_some()).await;
+    }
+    let address = find_address(&caller).unwrap();
+    ([relay, caller, callee], address)
+}
+
+#[tokio::test]
+async fn relayed_peers_connect_without_a_relayed_packet() {
+    let ([relay, caller, callee], _) = start_observed_pair(LONG_TIMEOUT).await;
+    relay.get_shared().nat.is_forwarding_disabled.store(true, Ordering::Relaxed);
+    let peer = callee.destination.peer;
+    let call = caller.assert_echo(Destination { peer, ..relay.destination });
+    timeout(WAIT_TIMEOUT, call).await.expect("the call ends");
+    assert_eq!(caller.find_path(peer.unwrap()), Some(dorado_net::PathKind::Direct));
+}
+
+#[tokio::test]
+async fn dialler_sends_a_packet_to_the_registered_address_of_its_target() {
+    let relay = start_public_peer(32).await;
+    let (caller, callee) = (start_relayed_peer(&relay).await, start_relayed_peer(&relay).await);
+    let socket = UdpSocket::bind(get_loopback_address()).await.unwrap();
+    for (peer, address) in [(&caller, None), (&callee, socket.local_addr().ok())] {
+        let is_observed = || exchange_public_address(peer.get_shared(), address).is_some();
+        wait_until("the address is observed", is_observed).await;
+    }
+    crate::nat::register_once(callee.get_shared(), relay.destination).await.unwrap();
+    // Neither copy of the target's first packet arrives, so the dial goes on.
+    exchange_public_address(caller.get_shared(), Some(relay.destination.address));
+    relay.get_shared().nat.is_forwarding_disabled.store(true, Ordering::Relaxed);
+    let destination = Destination { peer: callee.destination.peer, ..relay.destination };
+    let _call = caller.send_request(destination, "echo");
+    timeout(WAIT_TIMEOUT, socket.recv(&mut [0; 2048])).await.expect("a packet arrives").unwrap();
+}
+
+#[tokio::test]
+async fn direct_path_that_passes_packets_in_one_direction_is_not_tried_again() {
+    let ([relay, caller, callee], address) = start_observed_pair(5 * SHORT_TIMEOUT).await;
+    let socket = UdpSocket::bind(get_loopback_address()).await.unwrap();
+    let one_way_address = socket.local_addr().ok();
+    tokio::spawn(async move {
+        let mut buffer = [0; 2048];
+        while let Ok((length, source)) = socket.recv_from(&mut buffer).await {
+            if source != address {
+                let _ = socket.send_to(&buffer[..length], address).await;
+            }
+        }
+    });
+    let destination = Destination { peer: callee.destination.peer, ..relay.destination };
+    let is_forwarding_disabled = &relay.get_shared().nat.is_forwarding_disabled;
+    let calls = async {
+        loop {
+            // The direct copy arrives first.
+            is_forwarding_disabled.store(true, Ordering::Relaxed);
+            exchange_public_address(caller.get_shared(), one_way_address);
+            let call = caller.send_request(destination, "echo");
+            tokio::time::sleep(SHORT_TIMEOUT).await;
+            is_forwarding_disabled.store(false, Ordering::Relaxed);
+            if call.await.is_ok() {
+                break;
+            }
+        }
+    };
+    timeout(WAIT_TIMEOUT, calls).await.expect("a call succeeds");
 }
 
 /// Returns the dials of a relayed peer in its second round of calls to 14 relayed holders.
