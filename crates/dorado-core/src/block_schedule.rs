@@ -4,9 +4,14 @@
 //! all holders and spares in proportion to their rates. Only time and traffic depend on this module.
 //!
 //! - Every poll plans all remaining requests anew, each for the source that would complete it first.
-//!   Only those that fit in their source's window are sent, so the others are bound late.
+//!   Only those that fit in their source's window and in the reader's downlink are sent, so the others
+//!   are bound late.
+//! - While the downlink sets the time, the fastest sources take all that they can send within it. The
+//!   blocks then complete in order, and a slow source is asked earlier by the time that it needs.
 //! - A source's rate falls while its response is overdue. A request is hedged once another source
 //!   would complete it much sooner, within a budget of extra bytes.
+//! - A lost packet among the last responses would delay the page by a round trip or more. So a page that
+//!   has waited for the downlink ends with one redundant request for each block that is still incomplete.
 //!
 //! Every time is a reading of one monotonic clock.
 
@@ -27,6 +32,43 @@ const HEDGE_FACTOR: f64 = 1.5;
 const MIN_FINISHED_SOURCE_COUNT: usize = 3;
 /// The fraction of the required bytes that hedges may add before a timeout.
 const MAX_EXTRA_FRACTION: f64 = 0.5;
+/// Sources count as fast enough if they finish within this fraction of the time that the downlink needs.
+const DEADLINE_FRACTION: f64 = 0.75;
+/// Redundant requests may add this fraction of what the downlink has carried while the page waited for it.
+const REDUNDANT_FRACTION: f64 = 0.08;
+
+/// The state of the links at one poll.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkConditions {
+    /// The reader's downlink, which is infinite if it is not known.
+    pub downlink_bytes_per_second: f64,
+    /// True if the links cause the delays, so that a hedge cannot help.
+    pub is_congested: bool,
+}
+
+/// The purpose of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestKind {
+    /// Its block lacks the fragments.
+    Required,
+    /// It replaces a late request, and so must not wait for the downlink.
+    Hedge,
+    /// It replaces any one outstanding request of its block, in case that will be late.
+    Redundant,
+}
+
+/// A request that a poll offers to send.
+#[derive(Clone, Copy, Debug)]
+pub struct RequestOffer {
+    /// Its source and block.
+    pub request: BlockRequest,
+    /// The length of its response.
+    pub byte_count: usize,
+    /// The time until the first byte of that.
+    pub latency: Duration,
+    /// Why it is sent.
+    pub kind: RequestKind,
+}
 
 /// What a block still requires.
 #[derive(Clone, Copy, Debug, Default)]
@@ -92,6 +134,7 @@ struct SourceState {
 }
 
 /// A source's queue during one poll, with the planned requests.
+#[derive(Clone)]
 struct Queue {
     seconds_per_byte: f64,
     /// When a further response would begin to arrive.
@@ -152,16 +195,22 @@ pub struct BlockSchedule {
     sources: Vec<SourceState>,
     /// What hedges may still add.
     extra_bytes: usize,
+    /// What redundant requests may still add.
+    redundant_bytes: usize,
+    /// The time of the last poll, if a required request found no room then.
+    blocked_since_s: Option<f64>,
     timeout_count: u32,
 }
 
 /// The state of one poll.
+#[derive(Clone)]
 struct Plan {
     queues: Vec<Queue>,
     /// For each block, the useful slots of its outstanding and planned requests.
     awaited_slots: Vec<SlotSet>,
-    requests: Vec<BlockRequest>,
     now_s: f64,
+    /// Completion before this time gains nothing.
+    deadline_s: f64,
 }
 
 impl BlockSchedule {
@@ -180,6 +229,8 @@ impl BlockSchedule {
         BlockSchedule {
             sources: sources.into_iter().map(create_state).collect(),
             extra_bytes: (required_bytes as f64 * MAX_EXTRA_FRACTION) as usize,
+            redundant_bytes: 0,
+            blocked_since_s: None,
             timeout_count: 0,
             blocks,
         }
@@ -206,8 +257,14 @@ impl BlockSchedule {
         state.is_asked[block_index] = true;
     }
 
-    /// Returns the requests to send now. A hedge cannot help while the links are `is_congested`.
-    pub fn poll_requests(&mut self, now: Duration, is_congested: bool) -> Vec<BlockRequest> {
+    /// Calls `send` for each request that is due, the most urgent first. It returns false for one that it has
+    /// no room for, which a later poll offers again. Returns true if that has happened.
+    pub fn poll_requests(
+        &mut self,
+        now: Duration,
+        links: LinkConditions,
+        mut send: impl FnMut(RequestOffer) -> bool,
+    ) -> bool {
         let now_s = now.as_secs_f64();
         let mut awaited_slots = vec![SlotSet::EMPTY; self.blocks.len()];
         let (mut queues, mut completions) = (Vec::new(), Vec::new());
@@ -224,25 +281,83 @@ impl BlockSchedule {
                 }
             }
         }
-        let mut plan = Plan { queues, awaited_slots, requests: Vec::new(), now_s };
+        let mut arrival_s = 0.0;
+        let add_block = |block: &BlockDemand| {
+            arrival_s +=
+                (block.lacking_count * block.byte_count) as f64 / links.downlink_bytes_per_second;
+            arrival_s
+        };
+        let arrivals_s: Vec<_> = self.blocks.iter().map(add_block).collect();
+        let deadline_s = now_s + arrival_s * DEADLINE_FRACTION;
+        let mut plan = Plan { queues, awaited_slots, now_s, deadline_s };
+        let (mut sent_plan, mut planned) = (plan.clone(), Vec::new());
         while let Some((request, _)) = self.find_earliest(&plan, |block_index| {
             let lacking_count = self.blocks[block_index].lacking_count;
             lacking_count.saturating_sub(plan.awaited_slots[block_index].len())
         }) {
             self.add_request(&mut plan, request);
+            planned.push(request);
         }
+        let mut is_blocked = false;
+        for request in self.sort_by_urgency(planned, &plan, &arrivals_s) {
+            if !is_blocked && self.has_room(request.source_index) {
+                is_blocked = !self.offer_request(request, RequestKind::Required, now_s, &mut send);
+                if !is_blocked {
+                    self.add_request(&mut sent_plan, request);
+                }
+            }
+        }
+        // A hedge precedes the requests that are not sent yet, but must not take their slots.
+        plan.queues = sent_plan.queues;
+        plan.deadline_s = now_s;
         let is_finished = |state: &&SourceState| {
             (state.received_bytes > 0 || state.is_prefetched) && state.requests.is_empty()
         };
-        if !is_congested
+        if !links.is_congested
             && self.sources.iter().filter(is_finished).count() >= MIN_FINISHED_SOURCE_COUNT
         {
             completions.sort_by(|first, second| second.0.total_cmp(&first.0));
             for (completion_s, source_index, index) in completions {
-                self.hedge_request(&mut plan, source_index, index, completion_s);
+                if let Some(request) = self.plan_hedge(&mut plan, source_index, index, completion_s)
+                {
+                    self.offer_request(request, RequestKind::Hedge, now_s, &mut send);
+                }
             }
         }
-        plan.requests
+        let elapsed_s = self.blocked_since_s.map_or(0.0, |since_s| now_s - since_s);
+        self.blocked_since_s = is_blocked.then_some(now_s);
+        if elapsed_s > 0.0 {
+            self.redundant_bytes +=
+                (elapsed_s * links.downlink_bytes_per_second * REDUNDANT_FRACTION) as usize;
+        }
+        is_blocked || !links.is_congested && self.offer_redundancy(&mut plan, &mut send)
+    }
+
+    /// Offers one request more than each incomplete block requires. Returns true if `send` had no room.
+    fn offer_redundancy(
+        &mut self,
+        plan: &mut Plan,
+        send: &mut impl FnMut(RequestOffer) -> bool,
+    ) -> bool {
+        for block_index in (0..self.blocks.len()).rev() {
+            let BlockDemand { lacking_count, byte_count, .. } = self.blocks[block_index];
+            if lacking_count > 0
+                && plan.awaited_slots[block_index].len() == lacking_count
+                && byte_count <= self.redundant_bytes.min(self.extra_bytes)
+                && let Some((request, _)) =
+                    self.find_earliest(plan, |index| usize::from(index == block_index))
+                && !self.sources[request.source_index].source.is_unlikely[block_index]
+                && self.has_room(request.source_index)
+            {
+                if !self.offer_request(request, RequestKind::Redundant, plan.now_s, send) {
+                    return true;
+                }
+                self.add_request(plan, request);
+                self.redundant_bytes -= byte_count;
+                self.extra_bytes -= byte_count;
+            }
+        }
+        false
     }
 
     /// Records that `request` has ended with `received_bytes`, after which its block has `demand`.
@@ -330,51 +445,102 @@ impl BlockSchedule {
             };
             let useful = block_indexes.iter().filter(is_useful);
             let block_index = *useful.min_by_key(|&&index| source.is_unlikely[index])?;
-            let byte_count = self.blocks[block_index].byte_count as f64;
-            let completion_s = queue.free_s + byte_count * queue.seconds_per_byte;
+            let transfer_s = self.blocks[block_index].byte_count as f64 * queue.seconds_per_byte;
+            let completion_s = queue.free_s + transfer_s;
+            let rank = (
+                completion_s.max(plan.deadline_s),
+                source.speed.latency.as_secs_f64() + transfer_s,
+            );
             let request = BlockRequest { source_index, block_index };
-            Some((source.is_unlikely[block_index], request, completion_s))
+            Some(((source.is_unlikely[block_index], rank), request, completion_s))
         };
         (plan.queues.iter().enumerate().filter_map(find_request))
-            .min_by(|first, second| first.0.cmp(&second.0).then(first.2.total_cmp(&second.2)))
+            .reduce(|best, other| if other.0 < best.0 { other } else { best })
             .map(|(_, request, completion_s)| (request, completion_s))
     }
 
-    /// Adds `request` to the plan, and sends it if its source's window has room.
-    fn add_request(&mut self, plan: &mut Plan, request: BlockRequest) {
+    fn add_request(&self, plan: &mut Plan, request: BlockRequest) {
         let BlockRequest { source_index, block_index } = request;
-        let (state, queue) = (&mut self.sources[source_index], &mut plan.queues[source_index]);
+        let queue = &mut plan.queues[source_index];
         let byte_count = self.blocks[block_index].byte_count;
-        let asks_all_sources = self.timeout_count > 1;
-        let window_bytes = if state.is_unproven() { 1 } else { WINDOW_BYTES };
-        if queue.byte_count < window_bytes || asks_all_sources {
-            let (start_s, is_hedged) = (plan.now_s, asks_all_sources);
-            state.requests.push(OutstandingRequest {
-                block_index,
-                byte_count,
-                start_s,
-                is_hedged,
-                is_earlier: false,
-            });
-            state.is_asked[block_index] = true;
-            plan.requests.push(request);
-        }
-        if !asks_all_sources {
-            plan.awaited_slots[block_index].insert(state.source.slot_index);
+        if !self.asks_all_sources() {
+            plan.awaited_slots[block_index].insert(self.sources[source_index].source.slot_index);
         }
         queue.is_asked[block_index] = true;
         queue.byte_count += byte_count;
         queue.free_s += byte_count as f64 * queue.seconds_per_byte;
     }
 
-    /// Hedges request `index` of a source, which is expected at `completion_s`, if that is worthwhile.
-    fn hedge_request(
+    fn asks_all_sources(&self) -> bool {
+        self.timeout_count > 1
+    }
+
+    /// Returns true if the window of a source has room for a request.
+    fn has_room(&self, source_index: usize) -> bool {
+        let state = &self.sources[source_index];
+        let window_bytes = if state.is_unproven() { 1 } else { WINDOW_BYTES };
+        state.requests.iter().map(|request| request.byte_count).sum::<usize>() < window_bytes
+            || self.asks_all_sources()
+    }
+
+    /// Orders `requests` by the latest time at which each can be sent, if the downlink is to carry the
+    /// blocks in order and to complete them at `arrivals_s`.
+    fn sort_by_urgency(
+        &self,
+        mut requests: Vec<BlockRequest>,
+        plan: &Plan,
+        arrivals_s: &[f64],
+    ) -> Vec<BlockRequest> {
+        requests.sort_by_key(|request| request.block_index);
+        let mut starts_s = vec![f64::INFINITY; self.sources.len()];
+        let add_send_time = |request: BlockRequest| {
+            let BlockRequest { source_index, block_index } = request;
+            let byte_count = self.blocks[block_index].byte_count as f64;
+            let start_s = &mut starts_s[source_index];
+            *start_s = start_s.min(arrivals_s[block_index])
+                - byte_count * plan.queues[source_index].seconds_per_byte;
+            (*start_s - self.sources[source_index].source.speed.latency.as_secs_f64(), request)
+        };
+        let mut timed: Vec<_> = requests.into_iter().rev().map(add_send_time).collect();
+        timed.sort_by(|first, second| second.0.total_cmp(&first.0));
+        timed.into_iter().rev().map(|(_, request)| request).collect()
+    }
+
+    /// Returns true if `send` has sent `request`, which is then outstanding.
+    fn offer_request(
+        &mut self,
+        request: BlockRequest,
+        kind: RequestKind,
+        now_s: f64,
+        send: &mut impl FnMut(RequestOffer) -> bool,
+    ) -> bool {
+        let BlockRequest { source_index, block_index } = request;
+        let (byte_count, is_hedged) =
+            (self.blocks[block_index].byte_count, self.asks_all_sources());
+        let state = &mut self.sources[source_index];
+        let latency = state.source.speed.latency;
+        let is_sent = send(RequestOffer { request, byte_count, latency, kind });
+        if is_sent {
+            state.requests.push(OutstandingRequest {
+                block_index,
+                byte_count,
+                start_s: now_s,
+                is_hedged,
+                is_earlier: false,
+            });
+            state.is_asked[block_index] = true;
+        }
+        is_sent
+    }
+
+    /// Returns the hedge for request `index` of a source, which is expected at `completion_s`, if one is worthwhile.
+    fn plan_hedge(
         &mut self,
         plan: &mut Plan,
         source_index: usize,
         index: usize,
         completion_s: f64,
-    ) {
+    ) -> Option<BlockRequest> {
         let state = &self.sources[source_index];
         let (slot_index, block_index) =
             (state.source.slot_index, state.requests[index].block_index);
@@ -384,7 +550,7 @@ impl BlockSchedule {
             || byte_count > self.extra_bytes
             || plan.awaited_slots[block_index].len() > lacking_count
         {
-            return;
+            return None;
         }
         plan.awaited_slots[block_index].remove(slot_index);
         match self.find_earliest(plan, |other_index| usize::from(other_index == block_index)) {
@@ -396,8 +562,12 @@ impl BlockSchedule {
                 self.sources[source_index].requests[index].is_hedged = true;
                 self.extra_bytes -= byte_count;
                 self.add_request(plan, request);
+                Some(request)
             }
-            _ => plan.awaited_slots[block_index].insert(slot_index),
+            _ => {
+                plan.awaited_slots[block_index].insert(slot_index);
+                None
+            }
         }
     }
 }

@@ -12,6 +12,7 @@ pub mod digest_changes;
 pub mod displaced_readings;
 pub mod distribution;
 pub mod downlink_meter;
+pub mod downlink_window;
 pub mod duration;
 pub mod entry;
 pub mod erasure;

@@ -131,6 +131,7 @@ pub struct Progress {
     /// True if this copy does not advance the counter.
     is_uncounted: bool,
     meter: Option<Arc<ResponseMeter>>,
+    reserved_bytes: usize,
 }
 
 #[derive(Debug, Default)]
@@ -153,6 +154,17 @@ impl Progress {
     /// Returns a copy whose calls count their responses in `meter`.
     pub fn with_meter(&self, meter: Arc<ResponseMeter>) -> Progress {
         Progress { meter: Some(meter), ..self.clone() }
+    }
+
+    /// Returns a copy for a call whose caller has reserved its downlink for `byte_count` bytes of the response.
+    /// The other end gets credit for them with the request.
+    pub fn with_reserved_bytes(&self, byte_count: usize) -> Progress {
+        Progress { reserved_bytes: byte_count, ..self.clone() }
+    }
+
+    /// Returns the count of [`Progress::with_reserved_bytes`], or 0.
+    pub fn get_reserved_bytes(&self) -> usize {
+        self.reserved_bytes
     }
 
     /// Returns the meter of this copy's responses.
@@ -264,6 +276,8 @@ pub struct TrafficCounters {
     pub relayed_connection_count: u64,
     /// The lower of the uplink's rate and the upload limit, once it has been measured.
     pub uplink_bytes_per_second: Option<u64>,
+    /// The estimate of the downlink, if there is a download limit and bytes have crossed the link.
+    pub downlink_bytes_per_second: Option<u64>,
     /// Peers whose relay this one is.
     pub relay_client_count: u64,
     /// Bytes that this peer has passed between other peers.

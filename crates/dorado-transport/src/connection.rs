@@ -86,6 +86,8 @@ struct OutgoingCall {
     has_cancel_condition: bool,
     /// When the last chunk of its request left the outbox.
     sent_at: Option<Instant>,
+    /// The bytes of [`Progress::with_reserved_bytes`] that have not arrived.
+    reserved_bytes: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,6 +107,8 @@ pub(crate) struct Status {
     pub has_outgoing_calls: bool,
     pub has_outgoing_foreground_calls: bool,
     pub has_incoming_calls: bool,
+    /// The sum of the outgoing calls' `reserved_bytes`.
+    pub reserved_bytes: usize,
     /// `None` before the first answer.
     pub round_trip: Option<Duration>,
 }
@@ -116,6 +120,7 @@ struct State {
     outbox: Outbox,
     calls: FxHashMap<u32, OutgoingCall>,
     outgoing_call_counts: PerClass<usize>,
+    reserved_bytes: usize,
     last_call_id: u32,
     /// The shortest time from the end of a request to a frame of its answer.
     min_round_trip: Option<Duration>,
@@ -143,6 +148,7 @@ impl State {
     fn remove_call(&mut self, call_id: u32) -> Option<OutgoingCall> {
         let call = self.calls.remove(&call_id)?;
         self.outgoing_call_counts[call.class.get_priority_index()] -= 1;
+        self.reserved_bytes -= call.reserved_bytes;
         Some(call)
     }
 
@@ -226,6 +232,7 @@ impl Connection {
             is_established: false,
             outbox,
             calls: FxHashMap::default(),
+            reserved_bytes: 0,
             last_call_id: 0,
             min_round_trip: None,
             outgoing_call_counts: PerClass::default(),
@@ -288,6 +295,8 @@ impl Connection {
         let (sender, receiver) = oneshot::channel();
         let remaining_report_count =
             (payload.len() / BYTES_PER_DELIVERY_REPORT).min(MAX_DELIVERY_REPORTS);
+        let reserved_bytes = progress.as_ref().map_or(0, Progress::get_reserved_bytes);
+        state.reserved_bytes += reserved_bytes;
         state.calls.insert(
             call_id,
             OutgoingCall {
@@ -297,6 +306,7 @@ impl Connection {
                 remaining_report_count,
                 has_cancel_condition: false,
                 sent_at: None,
+                reserved_bytes,
             },
         );
         state.outbox.push_message(Message { kind, class, call_id, payload, progress });
@@ -338,7 +348,11 @@ impl Connection {
         let mut state = self.state.lock();
         state.record_round_trip(header.call_id);
         let Some(message) = message else {
-            let call = state.calls.get(&header.call_id).ok_or_else(to_error)?;
+            let call = state.calls.get_mut(&header.call_id).ok_or_else(to_error)?;
+            let arrived_bytes = call.reserved_bytes.min(header.chunk_bytes.into());
+            call.reserved_bytes -= arrived_bytes;
+            state.reserved_bytes -= arrived_bytes;
+            let call = &state.calls[&header.call_id];
             call.progress.iter().for_each(|progress| progress.enter_phase(WaitPhase::Transfer));
             if let Some(meter) = call.progress.as_ref().and_then(Progress::get_meter) {
                 meter.record_chunk(header.chunk_bytes.into());
@@ -442,6 +456,7 @@ impl Connection {
                 [TrafficClass::Foreground.get_priority_index()]
                 > 0,
             has_incoming_calls: state.incoming_call_counts != PerClass::default(),
+            reserved_bytes: state.reserved_bytes,
             round_trip: state.min_round_trip,
         }
     }

@@ -55,6 +55,8 @@ pub(crate) struct PathState {
     pub is_relayed: bool,
     /// This end has an outstanding foreground call.
     pub is_response_expected: bool,
+    /// The outstanding response bytes for which callers have reserved the downlink.
+    pub reserved_bytes: usize,
 }
 
 pub(crate) struct CreditIssuer {
@@ -71,10 +73,14 @@ pub(crate) struct CreditIssuer {
     backlog_bytes: usize,
     /// The recent foreground frames belong to a long message: 2 before its end, and 1 right after.
     long_frame_count: u8,
+    /// The last foreground frame belongs to a response.
+    is_response: bool,
     /// While long foreground messages are arriving, the bytes since they started.
     transfer: Option<(SenderGuard, usize)>,
     /// The most credit for their rest, beyond the window.
     max_transfer_bytes: usize,
+    /// That of the last [`PathState`].
+    reserved_bytes: usize,
     /// Credit that was granted, and whose frames have not arrived.
     outstanding_bytes: PerClass<isize>,
     /// What the bytes received so far allow for each background window.
@@ -95,8 +101,10 @@ impl CreditIssuer {
             has_bulk_datagrams: false,
             backlog_bytes: 0,
             long_frame_count: 0,
+            is_response: false,
             transfer: None,
             max_transfer_bytes: 0,
+            reserved_bytes: 0,
             outstanding_bytes: [INITIAL_CREDIT_BYTES; CLASS_COUNT],
             earned_window_bytes: [INITIAL_CREDIT_BYTES; CLASS_COUNT],
             is_active: PerClass::default(),
@@ -115,6 +123,7 @@ impl CreditIssuer {
         self.has_bulk_datagrams |=
             header.kind.is_datagram() && header.get_frame_bytes() >= MIN_BULK_DATAGRAM_BYTES;
         if header.class == TrafficClass::Foreground {
+            self.is_response = header.kind == FrameKind::Response;
             self.backlog_bytes = self.backlog_bytes.saturating_sub(header.get_frame_bytes());
             self.long_frame_count = if header.remaining_bytes > 0 && !header.kind.is_datagram() {
                 2
@@ -141,12 +150,14 @@ impl CreditIssuer {
 
     /// Records bytes that the connection has received from the link.
     pub fn record_arrival(&self, byte_count: usize) {
-        self.downlink.iter().for_each(|downlink| downlink.record_arrival(byte_count));
+        self.downlink
+            .iter()
+            .for_each(|downlink| downlink.record_arrival(byte_count, self.is_response));
     }
 
     /// Adapts the foreground credit to the downlink's rate and to the number of its senders.
     pub fn update_foreground_window(&mut self, decoder: &Decoder, path: PathState) {
-        let PathState { round_trip, is_relayed, is_response_expected } = path;
+        let PathState { round_trip, is_relayed, is_response_expected, reserved_bytes } = path;
         let limit = self.limit_bytes_per_second.unwrap_or(f64::INFINITY);
         // Every connection through NATs starts relayed, and most are punched before their first answer.
         let is_relayed = is_relayed && round_trip.is_some();
@@ -160,6 +171,8 @@ impl CreditIssuer {
         let index = TrafficClass::Foreground.get_priority_index();
         self.is_active[index] |= window_bytes > self.foreground_window_bytes;
         self.foreground_window_bytes = window_bytes;
+        self.is_active[index] |=
+            reserved_bytes > mem::replace(&mut self.reserved_bytes, reserved_bytes);
         if window_bytes - self.peak_window_bytes >= INITIAL_CREDIT_BYTES / 2 {
             let growth_bytes =
                 window_bytes - mem::replace(&mut self.peak_window_bytes, window_bytes);
@@ -228,16 +241,21 @@ impl CreditIssuer {
     ) -> isize {
         let index = class.get_priority_index();
         let missing_bytes = self.count_missing_bytes(decoder, class);
+        let max_credit_bytes = (bytes_per_second * MAX_CREDIT_SECONDS) as usize;
         let max_bytes = match class {
             TrafficClass::Foreground if self.transfer.is_some() => self.max_transfer_bytes,
-            _ => (bytes_per_second * MAX_CREDIT_SECONDS) as usize,
+            _ => max_credit_bytes,
+        };
+        let reserved_bytes = match class {
+            TrafficClass::Foreground => self.reserved_bytes.min(max_credit_bytes),
+            _ => 0,
         };
         let window_bytes = match class {
             TrafficClass::Foreground => self.foreground_window_bytes,
             _ => ((bytes_per_second * BACKGROUND_WINDOW_SECONDS) as isize)
                 .clamp(INITIAL_CREDIT_BYTES, self.earned_window_bytes[index]),
         };
-        let target_bytes = window_bytes + missing_bytes.min(max_bytes) as isize;
+        let target_bytes = window_bytes + missing_bytes.min(max_bytes).max(reserved_bytes) as isize;
         // Small grants would cost a packet for each chunk received.
         let min_grant_bytes = match missing_bytes > max_bytes {
             true => target_bytes / 8,
@@ -360,6 +378,19 @@ mod tests {
         // The window alone takes 5 round trips.
         assert!(round_count <= 4, "{round_count}");
         assert_eq!((outbox.take_backlog_report(), transfer.issuer.backlog_bytes), (None, 0));
+    }
+
+    #[tokio::test]
+    async fn reserved_response_gets_its_credit_before_its_first_byte() {
+        let PageTransfer { mut issuer, decoder, .. } = PageTransfer::new(&Downlink::new(LIMIT));
+        let path = PathState { reserved_bytes: 60_000, ..PathState::default() };
+        let (context, mut signals) = (&mut Context::from_waker(Waker::noop()), Vec::new());
+        for _ in 0..2 {
+            issuer.update_foreground_window(&decoder, path);
+            issuer.poll_grants(context, &Throttle::default(), &decoder, &mut signals);
+        }
+        let granted_bytes: u32 = signals.iter().map(|grant| grant.call_id).sum();
+        assert!((60_000..70_000).contains(&granted_bytes), "{granted_bytes}");
     }
 
     #[tokio::test]

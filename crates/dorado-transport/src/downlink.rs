@@ -27,6 +27,8 @@ const SAMPLE_BYTES: usize = 48 << 10;
 const SAMPLE_TIME: Duration = Duration::from_millis(4);
 /// An arrival after a longer pause starts a new sample.
 const MAX_PAUSE: Duration = Duration::from_millis(30);
+/// A shorter pause of a busy link may be a stall of this process, after which its backlog is no sample.
+const MAX_STALL: Duration = Duration::from_millis(300);
 /// A rate counts if this many consecutive samples reach it. A retransmission, or a pause of the
 /// process, releases a burst that inflates one or two.
 const SAMPLE_COUNT: usize = 3;
@@ -43,6 +45,9 @@ struct ArrivalMeter {
     sample_started_at: Instant,
     sample_bytes: usize,
     last_arrival_at: Instant,
+    /// The next bytes that may have waited in the sockets.
+    backlog_bytes: usize,
+    has_arrivals: bool,
 }
 
 impl ArrivalMeter {
@@ -54,12 +59,21 @@ impl ArrivalMeter {
             sample_started_at: now,
             sample_bytes: 0,
             last_arrival_at: now,
+            backlog_bytes: 0,
+            has_arrivals: false,
         }
     }
 
     fn record_arrival(&mut self, byte_count: usize, sender_count: usize, now: Instant) {
-        if now - std::mem::replace(&mut self.last_arrival_at, now) > MAX_PAUSE {
-            self.samples = [0.0; SAMPLE_COUNT];
+        self.has_arrivals = true;
+        let pause = now - std::mem::replace(&mut self.last_arrival_at, now);
+        if pause > MAX_PAUSE {
+            let was_busy = pause < MAX_STALL && self.samples[0] > self.estimate / 2.0;
+            let backlog_bytes = if was_busy { self.estimate * pause.as_secs_f64() } else { 0.0 };
+            (self.samples, self.backlog_bytes) = ([0.0; SAMPLE_COUNT], backlog_bytes as usize);
+        }
+        if pause > MAX_PAUSE || self.backlog_bytes > 0 {
+            self.backlog_bytes = self.backlog_bytes.saturating_sub(byte_count);
             (self.sample_started_at, self.sample_bytes) = (now, 0);
             return;
         }
@@ -103,9 +117,16 @@ impl Downlink {
         self.meter.lock().estimate
     }
 
-    /// Records bytes that have crossed the link.
-    pub fn record_arrival(&self, byte_count: usize) {
-        let sender_count = self.sender_count.load(Ordering::Relaxed);
+    /// Returns the estimate, unless all traffic has stayed within this machine.
+    pub fn find_bytes_per_second(&self) -> Option<u64> {
+        let meter = self.meter.lock();
+        meter.has_arrivals.then_some(meter.estimate as u64)
+    }
+
+    /// Records bytes that have crossed the link. Only responses lower the estimate: the senders of long
+    /// requests divide their uplinks among many peers.
+    pub fn record_arrival(&self, byte_count: usize, is_response: bool) {
+        let sender_count = if is_response { self.sender_count.load(Ordering::Relaxed) } else { 0 };
         self.meter.lock().record_arrival(byte_count, sender_count, Instant::now());
     }
 
@@ -161,6 +182,18 @@ mod tests {
             meter.record_arrival(if index % 500 == 250 { 400_000 } else { 1250 }, 11, now);
             assert!(meter.estimate < 1.01 * INITIAL_BYTES_PER_SECOND, "{}", meter.estimate);
         }
+    }
+
+    #[test]
+    fn backlog_after_a_stall_of_the_process_does_not_raise_the_estimate() {
+        let meter = &mut ArrivalMeter::new(LIMIT, Instant::now());
+        receive_burst(meter, 500_000, INITIAL_BYTES_PER_SECOND, 11);
+        let mut now = meter.last_arrival_at + Duration::from_millis(100);
+        for _ in 0..250 {
+            now += Duration::from_micros(100);
+            meter.record_arrival(1250, 11, now);
+        }
+        assert!(meter.estimate < 1.01 * INITIAL_BYTES_PER_SECOND, "{}", meter.estimate);
     }
 
     #[tokio::test]

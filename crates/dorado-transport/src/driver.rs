@@ -403,6 +403,7 @@ impl Driver {
             round_trip: status.round_trip,
             is_relayed: self.receiver.is_relayed,
             is_response_expected: status.has_outgoing_foreground_calls,
+            reserved_bytes: status.reserved_bytes,
         };
         let Receiver { credit_issuer, decoder, delay_meter, .. } = &mut self.receiver;
         let mut signals = Vec::new();

@@ -343,6 +343,8 @@ impl Transport for SocketTransport {
             advertised_address: own_address.address,
             punched_connection_count: load(&nat.punched_connection_count),
             relayed_connection_count: load(&nat.relayed_connection_count),
+            downlink_bytes_per_second: (self.shared.downlink.as_ref())
+                .and_then(|downlink| downlink.find_bytes_per_second()),
             uplink_bytes_per_second: self.shared.uplink.get_bytes_per_second(),
             relay_client_count: client_count as u64,
             forwarded_bytes: load(&nat.forwarded_bytes),

@@ -5,7 +5,8 @@ use std::time::Duration;
 use dorado_core::{
     SlotSet,
     block_schedule::{
-        BLOCK_BYTES, BlockDemand, BlockRequest, BlockSchedule, BlockSource, SourceSpeed,
+        BLOCK_BYTES, BlockDemand, BlockRequest, BlockSchedule, BlockSource, LinkConditions,
+        RequestKind, SourceSpeed,
     },
     downlink_meter::DownlinkMeter,
 };
@@ -20,6 +21,19 @@ type SourceRates = (usize, f64, f64);
 
 /// Returns the time until every block is complete, and the requests that each source was sent.
 fn run_transfer(rates: &[SourceRates], is_downlink_busy: bool) -> (Duration, Vec<usize>) {
+    let links =
+        LinkConditions { downlink_bytes_per_second: f64::INFINITY, is_congested: is_downlink_busy };
+    run_limited_transfer(rates, links, None)
+}
+
+/// Does the same, but sends requests only at the downlink's rate. The required request with the index
+/// `lost_index` gets no response.
+fn run_limited_transfer(
+    rates: &[SourceRates],
+    links: LinkConditions,
+    lost_index: Option<usize>,
+) -> (Duration, Vec<usize>) {
+    let (mut send_time, mut required_count) = (Duration::ZERO, 0);
     let create_demand = |received: SlotSet| match 10 - received.len() {
         0 => BlockDemand::default(),
         lacking_count => BlockDemand {
@@ -54,13 +68,22 @@ fn run_transfer(rates: &[SourceRates], is_downlink_busy: bool) -> (Duration, Vec
             assert_eq!(responses, [], "a request was not cancelled");
             return (now, request_counts);
         }
-        for request in schedule.poll_requests(now, is_downlink_busy) {
-            let index = request.source_index;
+        schedule.poll_requests(now, links, |offer| {
+            if send_time > now {
+                return false;
+            }
+            send_time +=
+                Duration::from_secs_f64(BLOCK_BYTES as f64 / links.downlink_bytes_per_second);
+            let index = offer.request.source_index;
             let transfer_time = Duration::from_secs_f64(BLOCK_BYTES as f64 / rates[index].2);
             idle_times[index] = idle_times[index].max(now + LATENCY) + transfer_time;
-            responses.push((idle_times[index], request));
+            if offer.kind != RequestKind::Required || lost_index != Some(required_count) {
+                responses.push((idle_times[index], offer.request));
+            }
+            required_count += usize::from(offer.kind == RequestKind::Required);
             request_counts[index] += 1;
-        }
+            true
+        });
     }
     panic!("the transfer has not ended: {received:?}");
 }
@@ -107,6 +130,28 @@ fn busy_downlink_prevents_hedges() {
     let get_rates = |index| (FAST_RATE, if index < 4 { 50_000.0 } else { FAST_RATE });
     let (_, counts) = run_transfer(&create_holders(get_rates), true);
     assert_eq!(counts.iter().sum::<usize>(), REQUIRED_COUNT);
+}
+
+/// The page takes 630 ms at this rate.
+const SLOW_DOWNLINK: LinkConditions =
+    LinkConditions { downlink_bytes_per_second: 3_125_000.0, is_congested: false };
+
+#[test]
+fn slow_downlink_asks_no_slow_source_for_a_required_block() {
+    let get_rates = |index| if index < 4 { (200_000.0, 200_000.0) } else { (FAST_RATE, FAST_RATE) };
+    let (duration, counts) = run_limited_transfer(&create_holders(get_rates), SLOW_DOWNLINK, None);
+    assert!(counts[..4].iter().sum::<usize>() <= 3, "{counts:?}");
+    assert!(duration < Duration::from_millis(730), "{duration:?}");
+}
+
+#[test]
+fn lost_response_does_not_delay_a_page_on_a_slow_downlink() {
+    let rates = create_holders(|_| (FAST_RATE, FAST_RATE));
+    for lost_index in 0..REQUIRED_COUNT {
+        let (duration, counts) = run_limited_transfer(&rates, SLOW_DOWNLINK, Some(lost_index));
+        assert!(duration < Duration::from_millis(760), "request {lost_index}: {duration:?}");
+        assert!(counts.iter().sum::<usize>() <= REQUIRED_COUNT + 5, "{counts:?}");
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@
 
 mod block_schedule;
 mod displaced_readings;
+mod downlink_window;
 mod fixture;
 mod hedge;
 mod overload;

@@ -4,21 +4,25 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use dorado_core::{
     Descriptor, HashInterval, KeyInterval, SlotSet,
-    block_schedule::{BLOCK_BYTES, BlockDemand, BlockRequest, BlockSchedule, BlockSource},
+    block_schedule::{
+        BLOCK_BYTES, BlockDemand, BlockRequest, BlockSchedule, BlockSource, LinkConditions,
+        RequestKind, RequestOffer,
+    },
     quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
 };
 use futures::{
     FutureExt, StreamExt,
     future::{self, AbortHandle, Abortable, BoxFuture, abortable},
-    stream::FuturesUnordered,
+    stream::{self, FuturesUnordered},
 };
 use tokio::sync::{Mutex, MutexGuard};
 
 use super::{
-    FragmentSet, HolderReports, Prefetch, Source, SourceSpeeds,
+    FragmentSet, HolderReports, PageWindow, Prefetch, Source, SourceSpeeds,
     fetch::{IDLE_WAITS_PER_TIMEOUT, fetch_by_name, insert_fragments},
     interval_fetch::{MIN_BLOCK_WRITES, fetch_block},
     list_sources,
+    page_window::{ROOM_POLL_INTERVAL, Reservation},
     prefetch::PrefetchCall,
     source_speeds::count_received_bytes,
     sources::choose_hedge_policy,
@@ -30,6 +34,8 @@ use crate::{
 
 /// How often the schedule looks for overdue responses.
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// A page that has waited this long for the downlink sends one request without room, so that it does not time out.
+const MAX_ROOM_WAIT: Duration = Duration::from_millis(250);
 
 /// The part of a page that is outstanding when the next one is requested. It covers a round trip.
 const OVERLAP_FRACTION: f64 = 0.75;
@@ -45,6 +51,7 @@ pub struct BlockFetch<'a> {
     pub ranked_slots: Vec<usize>,
     pub holders: &'a HolderReports,
     pub speeds: &'a SourceSpeeds,
+    pub window: PageWindow<'a>,
     pub prefetch: Option<Prefetch<'a>>,
     pub operation: &'a Operation,
 }
@@ -104,10 +111,11 @@ impl BlockFetch<'_> {
         sets: &mut [FragmentSet],
         request_guard: Option<PendingGuard<'_>>,
     ) {
-        let BlockFetch { ring, operation, .. } = self;
+        let BlockFetch { ring, window, operation, .. } = self;
         operation.set_blocking_reason(BlockingReason::Fragments);
         // A later page is one block, so that all of it arrives before the next page.
         let block_bytes = request_guard.as_ref().map_or(BLOCK_BYTES, |_| usize::MAX);
+        let is_later_page = request_guard.is_some();
         let prefetched_slots =
             self.prefetch.as_ref().map_or(SlotSet::EMPTY, Prefetch::get_asked_slots);
         let (blocks, prefetch_calls) = match self.prefetch.take() {
@@ -155,23 +163,62 @@ impl BlockFetch<'_> {
             **end = (**end).clamp(received_bytes, received_bytes + overlap_bytes) + required_bytes;
         }
         loop {
-            let is_downlink_busy = self.speeds.is_downlink_busy(ring);
-            for request in
-                schedule.poll_requests(ring.runtime.now(), is_downlink_busy || are_uplinks_busy)
-            {
+            let (link, is_downlink_busy) = self.speeds.measure_downlink(ring);
+            let link = link.filter(|_| !is_later_page);
+            let links = LinkConditions {
+                downlink_bytes_per_second: link.map_or(f64::INFINITY, |link| link.bytes_per_second),
+                is_congested: are_uplinks_busy || is_downlink_busy && !window.has_short_queue(),
+            };
+            let now = ring.runtime.now();
+            let is_starved = now >= progress_time + MAX_ROOM_WAIT.min(hedge_delay / 2);
+            let is_blocked = schedule.poll_requests(now, links, |offer| {
+                let RequestOffer { request, byte_count, latency, kind } = offer;
                 let source = &sources[request.source_index];
+                let is_forced = kind == RequestKind::Hedge
+                    || kind == RequestKind::Required && is_starved && outstanding.is_empty();
+                // A redundant request follows those of every other page.
+                let window = if kind == RequestKind::Redundant {
+                    PageWindow::new(ring, self.speeds)
+                } else {
+                    window
+                };
+                let reservation = window.reserve_response(
+                    link,
+                    (source.holder.id, latency),
+                    byte_count,
+                    is_forced,
+                );
+                let Some(reservation) = reservation else { return false };
                 let (hashes, block) = (self.descriptor.hashes, blocks[request.block_index].clone());
-                let call = request_block(ring, source.clone(), hashes, sets, block, operation);
+                let call = request_block(
+                    ring,
+                    source.clone(),
+                    hashes,
+                    sets,
+                    block,
+                    reservation,
+                    operation,
+                );
                 let (call, handle) = track_call(request, call.boxed());
                 calls.push(call);
-                tracing::trace!(?start, ?request, path = ?ring.rpc.find_path(source.holder.id), is_downlink_busy, "requested a block");
+                tracing::trace!(?start, ?offer, ?link, "requested a block");
                 outstanding.push((request, handle));
-            }
+                true
+            });
             request_guard.take_if(|end| count_received_bytes(ring) + overlap_bytes >= **end);
-            if outstanding.is_empty() {
+            if outstanding.is_empty() && !is_blocked {
                 break;
             }
-            let mut next = ring.runtime.run_with_timeout(POLL_INTERVAL, calls.next()).await;
+            let mut next = None;
+            let interval = if is_blocked { ROOM_POLL_INTERVAL } else { POLL_INTERVAL };
+            // A plan takes far more work than a look at the window.
+            for _ in 0..POLL_INTERVAL.as_millis() / interval.as_millis() {
+                let mut responses = calls.by_ref().chain(stream::pending());
+                next = ring.runtime.run_with_timeout(interval, responses.next()).await;
+                if next.is_some() || is_blocked && window.poll_room(link) {
+                    break;
+                }
+            }
             let now = ring.runtime.now();
             while let Some(Some(result)) = next {
                 if let Ok((request, (set_indexes, fetched))) = result {
@@ -205,7 +252,9 @@ impl BlockFetch<'_> {
             };
             let idle_timeout = 2 * hedge_delay + operation.timeout / IDLE_WAITS_PER_TIMEOUT;
             if operation.get_remaining_time().is_zero()
-                || now >= progress_time + idle_timeout && outstanding.iter().all(is_suspected)
+                || now >= progress_time + idle_timeout
+                    && !is_blocked
+                    && outstanding.iter().all(is_suspected)
             {
                 break;
             }
@@ -258,6 +307,7 @@ pub(super) fn request_block<'a>(
     hashes: HashInterval,
     sets: &[FragmentSet],
     block: Range<usize>,
+    reservation: Reservation<'a>,
     operation: &'a Operation,
 ) -> impl Future<Output = BlockResponse> + use<'a> {
     let is_needed = |&index: &usize| {
@@ -268,12 +318,20 @@ pub(super) fn request_block<'a>(
     let lengths: Vec<_> = needed.clone().map(|set| set.length).collect();
     let writes: Vec<_> = needed.map(|set| (set.key.clone(), set.write_id)).collect();
     async move {
-        if writes.len() >= MIN_BLOCK_WRITES
-            && let Some(fetched) =
-                fetch_block(ring, &source, hashes, &writes, &lengths, operation).await
-        {
-            return (set_indexes, fetched);
+        let reserved_bytes = reservation.get_byte_count();
+        let mut fetched = None;
+        if writes.len() >= MIN_BLOCK_WRITES {
+            fetched =
+                fetch_block(ring, &source, hashes, &writes, &lengths, reserved_bytes, operation)
+                    .await;
         }
-        (set_indexes, fetch_by_name(ring, source.holder, writes, operation).await)
+        let fetched = match fetched {
+            Some(fetched) => fetched,
+            None => fetch_by_name(ring, source.holder, writes, reserved_bytes, operation).await,
+        };
+        if !fetched.is_empty() {
+            reservation.record_response(ring.runtime.now());
+        }
+        (set_indexes, fetched)
     }
 }

@@ -154,18 +154,19 @@ async fn fetch_from_source(
     {
         return fetched;
     }
-    fetch_by_name(ring, source.holder, writes, operation).await
+    fetch_by_name(ring, source.holder, writes, 0, operation).await
 }
 
-/// Returns the fragments of `writes` that `peer` has stored.
+/// Returns the fragments of `writes` that `peer` has stored. The downlink has room for `reserved_bytes` of them.
 pub(super) async fn fetch_by_name(
     ring: &Arc<Ring>,
     peer: Contact,
     writes: Vec<(Key, WriteId)>,
+    reserved_bytes: usize,
     operation: &Operation,
 ) -> Vec<FetchedFragment> {
     let request = Encoded::for_peer(FetchFragments(Rows(writes), !operation.class.is_background()));
-    let progress = Some(operation.progress.clone());
+    let progress = Some(operation.progress.with_reserved_bytes(reserved_bytes));
     ring.call_peer(peer, &request, operation.class, progress).await.unwrap_or_default()
 }
 

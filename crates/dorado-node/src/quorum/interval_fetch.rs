@@ -55,6 +55,7 @@ pub(super) async fn fetch_block(
     hashes: HashInterval,
     writes: &[(Key, WriteId)],
     lengths: &[usize],
+    reserved_bytes: usize,
     operation: &Operation,
 ) -> Option<Vec<FetchedFragment>> {
     let (first, last) = (&writes.first()?.0, &writes.last()?.0);
@@ -71,7 +72,7 @@ pub(super) async fn fetch_block(
         checksum: compute_write_checksum(row_indexes.iter().map(|&index| writes[index].1)),
         byte_limit: byte_count * MAX_OVERFETCH_FACTOR,
     });
-    let progress = Some(operation.progress.clone());
+    let progress = Some(operation.progress.with_reserved_bytes(reserved_bytes));
     match ring.call_peer(source.holder, &request, operation.class, progress).await {
         Ok(BlockFragments::Concatenated(mut data)) if data.len() == byte_count => {
             let split_fragment = |index: usize| FetchedFragment {

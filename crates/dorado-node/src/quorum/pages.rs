@@ -14,7 +14,7 @@ use dorado_core::{
 };
 use dorado_net::PathKind;
 use futures::{
-    FutureExt, StreamExt,
+    StreamExt,
     future::{self, Either, select},
     stream::{self, FuturesUnordered},
 };
@@ -166,12 +166,15 @@ pub async fn collect_answers(
                     prefetch.as_mut().filter(|_| !holders.get_omitting_slots().is_empty())
                     && now >= *prefetch_time.get_or_insert(now + PREFETCH_DELAY)
                 {
-                    prefetch.request_blocks(read.get_answers(), &holders);
+                    prefetch.add_sources(read.get_answers(), &holders);
                 }
-                let prefetch_timer = match prefetch_time.filter(|time| now < *time) {
-                    Some(time) => ring.runtime.sleep_until(time).left_future(),
-                    None => future::pending().right_future(),
-                };
+                let prefetch_timer = pin!(async {
+                    match (prefetch_time, prefetch.as_mut()) {
+                        (Some(time), _) if now < time => ring.runtime.sleep_until(time).await,
+                        (_, Some(prefetch)) => prefetch.run_requests().await,
+                        _ => future::pending().await,
+                    }
+                });
                 // The delay restarts with every chunk, so a slow link does not cause more requests.
                 let event = operation.run_until_idle(read.get_hedge_delay(), round.next_event());
                 let mut pages = predecessor_reads.by_ref().chain(stream::pending());

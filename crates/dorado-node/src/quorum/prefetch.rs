@@ -4,7 +4,7 @@
 //! would be idle in between. The entries of one holder only predict the page. The quorum still decides
 //! every version, and a fragment is used only for a write that the quorum has named.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{collections::VecDeque, ops::Range, sync::Arc, task::Poll, time::Duration};
 
 use dorado_core::{
     Descriptor, SlotSet, block_schedule::BLOCK_BYTES, hotspot::HOME_UPLOAD_BYTES_PER_SECOND,
@@ -18,9 +18,10 @@ use futures::{
 use rustc_hash::FxHashMap;
 
 use super::{
-    FragmentSet, HolderReports, Source,
+    FragmentSet, HolderReports, PageWindow, Source,
     blocks::{BlockResponse, divide_into_blocks, request_block},
     fetch::insert_fragments,
+    page_window::ROOM_POLL_INTERVAL,
 };
 use crate::{ring::Ring, rpc::Operation};
 
@@ -36,6 +37,14 @@ pub(super) struct PrefetchCall<'a> {
     pub response: BoxFuture<'a, BlockResponse>,
 }
 
+/// A holder that has answered, and may be asked for further blocks.
+struct PrefetchSource {
+    slot_index: usize,
+    latency: Duration,
+    remaining_bytes: usize,
+    is_asked: Vec<bool>,
+}
+
 /// The requests for one page before its quorum.
 pub struct Prefetch<'a> {
     ring: &'a Arc<Ring>,
@@ -45,8 +54,16 @@ pub struct Prefetch<'a> {
     /// The predicted writes, in visiting order. They never get fragments.
     sets: Vec<FragmentSet>,
     blocks: Vec<Range<usize>>,
-    asked_slots: SlotSet,
+    window: PageWindow<'a>,
+    /// The holders that are or were among `sources`.
+    selected_slots: SlotSet,
+    /// They take turns.
+    sources: VecDeque<PrefetchSource>,
+    /// The number of requests for each block.
+    request_counts: Vec<usize>,
     calls: Vec<PrefetchCall<'a>>,
+    /// The calls whose responses have arrived.
+    completed_calls: Vec<PrefetchCall<'a>>,
 }
 
 impl<'a> Prefetch<'a> {
@@ -54,9 +71,10 @@ impl<'a> Prefetch<'a> {
         ring: &'a Arc<Ring>,
         descriptor: &'a Descriptor,
         query: &'a PageQuery,
+        window: PageWindow<'a>,
         operation: &'a Operation,
     ) -> Self {
-        let (sets, blocks, calls) = Default::default();
+        let (sets, blocks, sources, request_counts, calls, completed_calls) = Default::default();
         Prefetch {
             ring,
             descriptor,
@@ -64,53 +82,113 @@ impl<'a> Prefetch<'a> {
             operation,
             sets,
             blocks,
-            asked_slots: SlotSet::EMPTY,
+            window,
+            selected_slots: SlotSet::EMPTY,
+            sources,
+            request_counts,
             calls,
+            completed_calls,
         }
     }
 
-    /// Requests blocks from each holder in `answers` that is a fast source and has not been asked.
-    pub(super) fn request_blocks(&mut self, answers: &Answers, holders: &HolderReports) {
-        for slot_index in answers.get_resolved_slots() - self.asked_slots {
+    /// Makes each holder in `answers` a source if it is fast.
+    pub(super) fn add_sources(&mut self, answers: &Answers, holders: &HolderReports) {
+        for slot_index in answers.get_resolved_slots() - self.selected_slots {
             let holder = self.descriptor.slots[slot_index].contact;
-            let Some((_, report)) = &holders.reports[slot_index] else { continue };
+            let Some((latency, report)) = &holders.reports[slot_index] else { continue };
             let free_rate = report.free_bytes_per_second.unwrap_or(HOME_UPLOAD_BYTES_PER_SECOND);
             if !report.omits_fragments
                 || report.is_uplink_busy
                 || report.lacking_keys.is_some()
                 || self.ring.rpc.find_path(holder.id) == Some(PathKind::Relayed)
-                || self.asked_slots.len() == DATA_FRAGMENT_COUNT
+                || self.selected_slots.len() == DATA_FRAGMENT_COUNT
             {
                 continue;
             }
-            if self.asked_slots.is_empty() {
+            if self.selected_slots.is_empty() {
                 self.predict_page(answers, slot_index);
             }
-            self.asked_slots.insert(slot_index);
-            let mut remaining_bytes = (free_rate as f64 * MAX_TRANSFER_SECONDS) as usize;
-            for _ in 0..self.blocks.len() {
-                // The blocks take turns, so that slow holders send different ones.
-                let block_index = self.calls.len() % self.blocks.len();
-                let block = self.blocks[block_index].clone();
-                let byte_count = self.sets[block.clone()].iter().map(|set| set.length).sum();
-                let Some(difference) = remaining_bytes.checked_sub(byte_count) else { break };
-                remaining_bytes = difference;
-                let source = Source { holder, fragment_index: slot_index, referral: None };
-                let hashes = self.descriptor.hashes;
-                let mut response =
-                    request_block(self.ring, source, hashes, &self.sets, block, self.operation)
-                        .boxed();
-                // The first poll sends the request.
-                if let Some(result) = (&mut response).now_or_never() {
-                    response = future::ready(result).boxed();
+            self.selected_slots.insert(slot_index);
+            let is_dialled = holders.dialled_slots.contains(slot_index);
+            let round_trip = self.ring.rpc.find_round_trip(holder.id).filter(|_| is_dialled);
+            self.sources.push_front(PrefetchSource {
+                slot_index,
+                latency: round_trip.unwrap_or(*latency),
+                remaining_bytes: (free_rate as f64 * MAX_TRANSFER_SECONDS) as usize,
+                is_asked: vec![false; self.blocks.len()],
+            });
+        }
+    }
+
+    /// Requests blocks from the sources as the downlink has room. It never ends, and may be cancelled at any time.
+    pub(super) async fn run_requests(&mut self) {
+        loop {
+            self.request_blocks();
+            let poll_calls = future::poll_fn(|context| {
+                for index in 0..self.calls.len() {
+                    if let Poll::Ready(result) = self.calls[index].response.poll_unpin(context) {
+                        let response = future::ready(result).boxed();
+                        self.completed_calls
+                            .push(PrefetchCall { response, ..self.calls.remove(index) });
+                        return Poll::Ready(());
+                    }
                 }
-                self.calls.push(PrefetchCall { slot_index, block_index, response });
+                Poll::Pending
+            });
+            match self.sources.is_empty() {
+                true => poll_calls.await,
+                false => {
+                    _ = self.ring.runtime.run_with_timeout(ROOM_POLL_INTERVAL, poll_calls).await
+                }
             }
         }
     }
 
+    fn request_blocks(&mut self) {
+        if self.sources.is_empty() {
+            return;
+        }
+        let link = self.window.measure_link();
+        while let Some(mut source) = self.sources.pop_front() {
+            // Slow holders send different blocks.
+            let unasked = (0..self.blocks.len()).filter(|&index| !source.is_asked[index]);
+            let Some(block_index) = unasked.min_by_key(|&index| self.request_counts[index]) else {
+                continue;
+            };
+            let block = self.blocks[block_index].clone();
+            let byte_count = self.sets[block.clone()].iter().map(|set| set.length).sum();
+            if byte_count > source.remaining_bytes {
+                continue;
+            }
+            let PrefetchSource { slot_index, latency, .. } = source;
+            let (holder, hashes) =
+                (self.descriptor.slots[slot_index].contact, self.descriptor.hashes);
+            let Some(reservation) =
+                self.window.reserve_response(link, (holder.id, latency), byte_count, false)
+            else {
+                return self.sources.push_front(source);
+            };
+            source.remaining_bytes -= byte_count;
+            source.is_asked[block_index] = true;
+            self.sources.push_back(source);
+            self.request_counts[block_index] += 1;
+            let source = Source { holder, fragment_index: slot_index, referral: None };
+            let response = request_block(
+                self.ring,
+                source,
+                hashes,
+                &self.sets,
+                block,
+                reservation,
+                self.operation,
+            );
+            self.calls.push(PrefetchCall { slot_index, block_index, response: response.boxed() });
+        }
+    }
+
     pub(super) fn get_asked_slots(&self) -> SlotSet {
-        self.asked_slots
+        let calls = self.calls.iter().chain(&self.completed_calls);
+        SlotSet::from_predicate(|index| calls.clone().any(|call| call.slot_index == index))
     }
 
     fn predict_page(&mut self, answers: &Answers, slot_index: usize) {
@@ -120,6 +198,7 @@ impl<'a> Prefetch<'a> {
         let rows = rows.filter(|row| row.entry.value_length > 0);
         self.sets = rows.map(|row| FragmentSet::for_entry(row.key.clone(), row.entry)).collect();
         self.blocks = divide_into_blocks(&self.sets, BLOCK_BYTES);
+        self.request_counts = vec![0; self.blocks.len()];
     }
 
     /// Adds the fragments that have arrived to `sets`, which the quorum has named. Returns blocks of `sets`
@@ -135,7 +214,9 @@ impl<'a> Prefetch<'a> {
         let set_indexes: Arc<[_]> = self.sets.iter().map(find_index).collect();
         let (blocks, block_indexes) = align_blocks(sets, &self.blocks, &set_indexes);
         let mut calls = Vec::new();
-        for PrefetchCall { slot_index, block_index, response } in self.calls {
+        for PrefetchCall { slot_index, block_index, response } in
+            self.completed_calls.into_iter().chain(self.calls)
+        {
             let set_indexes = set_indexes.clone();
             let translate_indexes = move |(predicted_indexes, fragments): BlockResponse| {
                 // A fragment with an index beyond the sets is ignored.

@@ -6,8 +6,12 @@
 use std::time::Duration;
 
 use dorado_core::{
-    Descriptor, KeyInterval, PeerId, SlotSet, block_schedule::SourceSpeed,
-    downlink_meter::DownlinkMeter, hotspot::HOME_UPLOAD_BYTES_PER_SECOND, quorum::SLOT_COUNT,
+    Descriptor, KeyInterval, PeerId, SlotSet,
+    block_schedule::SourceSpeed,
+    downlink_meter::DownlinkMeter,
+    downlink_window::{DownlinkState, DownlinkWindow},
+    hotspot::HOME_UPLOAD_BYTES_PER_SECOND,
+    quorum::SLOT_COUNT,
 };
 use dorado_net::{PathKind, TrafficClass};
 use dorado_runtime::Instant;
@@ -75,6 +79,7 @@ pub struct SourceSpeeds {
     /// Until when each holder counts as busy.
     busy_ends: Mutex<RecentMap<PeerId, Instant>>,
     downlink: Mutex<DownlinkMeter>,
+    pub(super) window: Mutex<DownlinkWindow>,
 }
 
 impl Default for SourceSpeeds {
@@ -83,6 +88,7 @@ impl Default for SourceSpeeds {
             rates: RecentMap::new(RATE_CAPACITY).into(),
             busy_ends: RecentMap::new(RATE_CAPACITY).into(),
             downlink: Mutex::default(),
+            window: Mutex::default(),
         }
     }
 }
@@ -146,8 +152,14 @@ impl SourceSpeeds {
             })
     }
 
-    pub(super) fn is_downlink_busy(&self, ring: &Ring) -> bool {
-        self.downlink.lock().record_sample(ring.runtime.now(), count_received_bytes(ring))
+    /// Returns the state of the downlink, if the transport has an estimate of it, and true if it is busy.
+    pub(super) fn measure_downlink(&self, ring: &Ring) -> (Option<DownlinkState>, bool) {
+        let counters = ring.rpc.get_traffic_counters();
+        let received_bytes = counters.received_bytes[TrafficClass::Foreground.get_counter_index()];
+        let is_busy = self.downlink.lock().record_sample(ring.runtime.now(), received_bytes);
+        let create_state =
+            |rate: u64| DownlinkState { bytes_per_second: rate.max(1) as f64, is_busy };
+        (counters.downlink_bytes_per_second.map(create_state), is_busy)
     }
 
     /// Returns the speed of each of `sources`, of which the first 14 are the holders.

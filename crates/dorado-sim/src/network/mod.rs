@@ -384,6 +384,8 @@ impl Transport for Endpoint {
     }
 
     fn get_counters(&self) -> TrafficCounters {
-        self.network.state.lock().hosts[self.index].counters
+        let host = &self.network.state.lock().hosts[self.index];
+        let downlink_bytes_per_second = Some(host.downlink.bytes_per_second);
+        TrafficCounters { downlink_bytes_per_second, ..host.counters }
     }
 }

@@ -127,6 +127,31 @@ fn blocks_arrive_while_the_quorum_is_late_and_the_quorum_still_decides_the_versi
     });
 }
 
+#[test]
+fn scans_through_a_slow_downlink_end_in_the_order_of_their_starts() {
+    let options = ClusterOptions { durability_check_share: 0.0, ..ClusterOptions::default() };
+    run_script(options, async |cluster| {
+        cluster.start_network(PEER_COUNT).await.unwrap();
+        wait_until_stable(cluster).await;
+        let keys = put_values(cluster, 0, 20, 100_000).await;
+        let link = LinkOptions { downlink_bytes_per_second: 3_125_000, ..LinkOptions::default() };
+        let reader = cluster.add_peer(link);
+        block_placement(cluster, reader);
+        wait_until_ready(cluster, reader).await;
+        wait_until_stable(cluster).await;
+        get_version(cluster, reader).await.unwrap();
+        let start = cluster.get_time();
+        let measure_scan = async |delay_ms| {
+            cluster.sleep(Duration::from_millis(delay_ms)).await;
+            assert_eq!(scan_all(cluster, reader).await, keys);
+            (cluster.get_time() - start).as_millis()
+        };
+        // One scan takes 640 ms of the link, after two round trips.
+        let ends_ms = futures::future::join(measure_scan(0), measure_scan(20)).await;
+        assert!(ends_ms.0 < 1000 && ends_ms.1 < 1700, "{ends_ms:?}");
+    });
+}
+
 /// The quorum needs two slow holders, whose entries are as large as their fragments.
 #[test]
 #[should_panic(expected = "the scan waits for slow holders")]

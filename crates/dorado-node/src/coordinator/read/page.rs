@@ -32,8 +32,8 @@ use crate::{
     Record, ScanRequest,
     coordinator::Coordinator,
     quorum::{
-        BlockFetch, PageOptions, Prefetch, QuorumAnswers, Registers, Superseded, collect_answers,
-        enqueue_for_lock, list_sources, rank_slots,
+        BlockFetch, PageOptions, PageWindow, Prefetch, QuorumAnswers, Registers, Superseded,
+        collect_answers, enqueue_for_lock, list_sources, rank_slots,
     },
     ring::Route,
     rpc::Operation,
@@ -127,8 +127,9 @@ impl Coordinator {
         // A later page waits for its turn on the downlink, and a cache may have the values.
         let has_cached_values = (options.cached.iter())
             .any(|cached| !cached.writes.is_empty() || !cached.segments.is_empty());
+        let window = PageWindow::new(&self.ring, &self.source_speeds);
         let mut prefetch = (ranked_slots.is_some() && !is_later_page && !has_cached_values)
-            .then(|| Prefetch::new(&self.ring, descriptor, &query, operation));
+            .then(|| Prefetch::new(&self.ring, descriptor, &query, window, operation));
         let start = self.runtime.now();
         let result = collect_answers(
             &self.ring,
@@ -184,6 +185,7 @@ impl Coordinator {
                         ranked_slots,
                         holders: &holders,
                         speeds: &self.source_speeds,
+                        window,
                         prefetch,
                         operation,
                     });

@@ -161,6 +161,7 @@ impl Transport for Endpoint {
         TrafficCounters {
             open_connection_count: connection_count,
             socket_count: connection_count,
+            downlink_bytes_per_second: Some(state.downlink.bytes_per_second),
             ..state.counters
         }
     }
