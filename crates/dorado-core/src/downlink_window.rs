@@ -13,9 +13,9 @@ use std::{collections::BTreeMap, time::Duration};
 pub const QUEUE_DELAY: Duration = Duration::from_millis(45);
 /// Requests that are sent together ask for at most this much time of the link, as their responses
 /// arrive together.
-const MAX_BURST: Duration = Duration::from_millis(70);
+const MAX_BURST: Duration = Duration::from_millis(60);
 /// Further requests follow at up to this multiple of the link's rate.
-const PACING_GAIN: f64 = 1.5;
+const PACING_GAIN: f64 = 1.33;
 /// The router keeps the order of packets. So once a response has arrived that was due this much
 /// later than another, that one waits for its source or for a retransmission.
 const MAX_REORDERING: Duration = Duration::from_millis(25);
