@@ -317,8 +317,19 @@ impl BlockSchedule {
             && self.sources.iter().filter(is_finished).count() >= MIN_FINISHED_SOURCE_COUNT
         {
             completions.sort_by(|first, second| second.0.total_cmp(&first.0));
+            let count_surplus = |(slots, block): (&SlotSet, &BlockDemand)| {
+                slots.len().saturating_sub(block.lacking_count)
+            };
+            let mut surplus_counts: Vec<_> =
+                plan.awaited_slots.iter().zip(&self.blocks).map(count_surplus).collect();
             for (completion_s, source_index, index) in completions {
-                if let Some(request) = self.plan_hedge(&mut plan, source_index, index, completion_s)
+                // A block does not wait for its latest requests, if it has more than it requires.
+                let surplus_count =
+                    &mut surplus_counts[self.sources[source_index].requests[index].block_index];
+                if *surplus_count > 0 {
+                    *surplus_count -= 1;
+                } else if let Some(request) =
+                    self.plan_hedge(&mut plan, source_index, index, completion_s)
                 {
                     self.offer_request(request, RequestKind::Hedge, now_s, &mut send);
                 }
@@ -544,12 +555,9 @@ impl BlockSchedule {
         let state = &self.sources[source_index];
         let (slot_index, block_index) =
             (state.source.slot_index, state.requests[index].block_index);
-        let BlockDemand { lacking_count, byte_count, .. } = self.blocks[block_index];
+        let byte_count = self.blocks[block_index].byte_count;
         let is_late = state.get_transfer_start_s(&state.requests[0]) < plan.now_s;
-        if !is_late
-            || byte_count > self.extra_bytes
-            || plan.awaited_slots[block_index].len() > lacking_count
-        {
+        if !is_late || byte_count > self.extra_bytes {
             return None;
         }
         plan.awaited_slots[block_index].remove(slot_index);
