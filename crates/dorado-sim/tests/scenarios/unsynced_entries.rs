@@ -18,8 +18,6 @@ async fn read_during_sync<T>(
     key: &str,
     read: impl Future<Output = T>,
 ) -> (Version, T, Duration) {
-    cluster
-        .set_slowness(holders, Slowness { commit_latency: COMMIT_LATENCY, ..Default::default() });
     let accepts = record_requests(cluster, |_, request| {
         matches!(request, Request::Range(_, RangeRequest::CommitEntries(_))).then_some(())
     });
@@ -27,6 +25,11 @@ async fn read_during_sync<T>(
         while accepts.lock().is_empty() {
             cluster.sleep(Duration::from_millis(1)).await;
         }
+        // No earlier: a slow sync of the first round could still be waiting, and take the entry along.
+        cluster.set_slowness(
+            holders,
+            Slowness { commit_latency: COMMIT_LATENCY, ..Default::default() },
+        );
         cluster.sleep(DELIVERY_TIME).await;
         let start = cluster.get_time();
         (read.await, cluster.get_time() - start)
