@@ -48,9 +48,9 @@ define_timing!(timeout =>
     max_suspect_wait: timeout / 6,
     /// The longest time that a read waits for a slow source before it asks another.
     max_hedge_delay: timeout / 3,
-    /// How long a forwarded call waits for its response before it pings its destination.
+    /// How long no response comes through a proxy before a waiting call pings its destination.
     forwarding_ping_interval: timeout / 12,
-    /// How long it waits for the answer to that, or for the destination's key, before it dials.
+    /// How much longer the calls wait before they dial. It is also the timeout for a destination's key.
     forwarding_timeout: timeout / 6,
     /// The time in which the calls that are forwarded to one peer may cost as much as a dial.
     forwarding_period: timeout * 20,

@@ -21,10 +21,14 @@ impl Ring {
         SlotSet::from_predicate(|index| self.is_suspected(descriptor.slots[index].contact.id))
     }
 
-    /// Returns the slots whose peers have answered a call recently.
+    /// Returns the slots whose peers have answered a call recently, or are called through a live proxy.
     pub fn get_responsive_slots(&self, descriptor: &Descriptor) -> SlotSet {
-        let health = self.rpc.get_health();
-        SlotSet::from_predicate(|index| health.is_responsive(descriptor.slots[index].contact.id))
+        let (now, timeout) = (self.runtime.now(), self.timing.answer_retention);
+        SlotSet::from_predicate(|index| {
+            let peer = descriptor.slots[index].contact.id;
+            let is_responsive = self.rpc.get_health().is_responsive(peer);
+            is_responsive || self.rpc.forwarding.policy.lock().has_live_proxy(peer, now, timeout)
+        })
     }
 
     /// Returns `timeout`, extended for this peer's lag and for the late answers of the holders of `slots`.

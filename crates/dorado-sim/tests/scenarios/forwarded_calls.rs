@@ -156,7 +156,11 @@ fn slow_disks_cause_no_dial() {
         caller.connect_to_proxy().await;
         let slowness = Slowness { commit_latency: FAILURE_TIMEOUT / 2, ..Slowness::default() };
         caller.cluster.set_slowness(&caller.holders, slowness);
-        assert!(caller.time_put().await > FAILURE_TIMEOUT / 2);
+        let duration = caller.time_put().await;
+        assert!(duration > FAILURE_TIMEOUT / 2);
+        // Up to 4 rounds of 13 calls, and their shared pings.
+        let max_count = 4 * 13 + duration.div_duration_f64(FAILURE_TIMEOUT / 12) as usize;
+        assert!(caller.count_deliveries() <= max_count, "{}", caller.count_deliveries());
         assert_eq!(caller.list_targets("StoreFragments").len(), 1);
         caller.cluster.set_slowness(&caller.holders, Slowness::default());
     });

@@ -1,6 +1,6 @@
 //! The caller's side of a forwarded call, which ends as a direct call after any failure.
 
-use std::{pin::pin, sync::Arc};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::Contact;
@@ -85,7 +85,7 @@ impl ForwardedCall {
         payload: Bytes,
         progress: Option<Progress>,
     ) -> impl Future<Output = Option<Bytes>> + use<> {
-        let (rpc, caller) = (self.rpc.clone(), self.rpc.peer_id);
+        let (rpc, caller, proxy) = (self.rpc.clone(), self.rpc.peer_id, self.proxy.id);
         let header = CallHeader {
             unix_time_ms: rpc.runtime.get_unix_time().as_millis() as u64,
             nonce: rpc.runtime.generate_u64(),
@@ -97,7 +97,10 @@ impl ForwardedCall {
             // This peer may have learned meanwhile that the destination is revoked.
             let response =
                 response?.filter(|_| rpc.revocations.get_digest() == header.revocation_digest);
-            key.verify_message(MessageKind::Response, caller, &header, response?)
+            let payload = key.verify_message(MessageKind::Response, caller, &header, response?)?;
+            let now = rpc.runtime.now();
+            rpc.forwarding.policy.lock().update_activity(proxy, |x| x.response_time = now);
+            Some(payload)
         })
     }
 
@@ -114,18 +117,30 @@ impl ForwardedCall {
         })
     }
 
-    /// Completes once a ping through the proxy is not answered. A slow handler is no silence.
+    /// Completes once no destination answers through the proxy any more. Its waiting calls take turns to
+    /// ping theirs, so slow handlers are no silence.
     async fn detect_silence(&self, key: PairKey) {
-        let Rpc { runtime, timing, .. } = &*self.rpc;
+        let Rpc { runtime, timing, forwarding, .. } = &*self.rpc;
+        let (start, mut silence) = (runtime.now(), Duration::ZERO);
         loop {
-            runtime.sleep(self.rpc.extend_for_lag(timing.forwarding_ping_interval)).await;
-            let ping = self.exchange_messages(key, Encoded::for_peer(ReadClock).into_bytes(), None);
-            let timeout = self.rpc.extend_for_lag(timing.forwarding_timeout);
-            if runtime.run_with_timeout(timeout, ping).await.flatten().is_none() {
+            let interval = self.rpc.extend_for_lag(timing.forwarding_ping_interval);
+            let timeout = interval + self.rpc.extend_for_lag(timing.forwarding_timeout);
+            if silence >= timeout {
                 return;
             }
-            // A round without signs of life would search the ring for a newer descriptor.
-            self.rpc.update_health(|health, now| health.handle_answer(self.destination.id, now));
+            // The calls of a round give up together. Otherwise its quorum would leave some holders out.
+            runtime.sleep(runtime.add_jitter(interval / 2).min(timeout - silence)).await;
+            let now = runtime.now();
+            let is_ping_due = forwarding.policy.lock().update_activity(self.proxy.id, |activity| {
+                silence = now.saturating_sub(activity.response_time.max(start));
+                let is_due = silence >= interval && now >= activity.ping_time + interval / 2;
+                activity.ping_time = if is_due { now } else { activity.ping_time };
+                is_due
+            });
+            if is_ping_due {
+                let ping = Encoded::for_peer(ReadClock).into_bytes();
+                runtime.spawn(self.exchange_messages(key, ping, None).map(drop));
+            }
         }
     }
 

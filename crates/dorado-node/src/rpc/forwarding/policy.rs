@@ -13,6 +13,8 @@ use crate::recent_map::RecentMap;
 
 /// The destinations whose costs are remembered.
 const USAGE_CAPACITY: usize = 2048;
+/// The proxies whose last responses are remembered.
+const ACTIVITY_CAPACITY: usize = 512;
 /// The CPU time of a handshake, as the bytes that can be forwarded in that time.
 const DIAL_COST_BYTES: usize = 512 << 10;
 /// The same for forwarding one call without a payload.
@@ -29,15 +31,28 @@ struct Usage {
     expiry_time: Instant,
 }
 
+/// The last signs of life along the paths through one proxy, which all its calls share.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ProxyActivity {
+    /// When a destination last answered through it.
+    pub response_time: Instant,
+    pub ping_time: Instant,
+}
+
 pub struct ForwardingPolicy {
     usages: RecentMap<PeerId, Usage>,
+    activities: RecentMap<PeerId, ProxyActivity>,
     /// A bit for each of the last measured round trips, which is set if the peer was nearby.
     nearby_history: u16,
 }
 
 impl Default for ForwardingPolicy {
     fn default() -> ForwardingPolicy {
-        ForwardingPolicy { usages: RecentMap::new(USAGE_CAPACITY), nearby_history: 0 }
+        ForwardingPolicy {
+            usages: RecentMap::new(USAGE_CAPACITY),
+            activities: RecentMap::new(ACTIVITY_CAPACITY),
+            nearby_history: 0,
+        }
     }
 }
 
@@ -59,6 +74,26 @@ impl ForwardingPolicy {
 
     fn find_usage(&mut self, destination: PeerId, now: Instant) -> Option<Usage> {
         self.usages.get(&destination).copied().filter(|usage| now < usage.expiry_time)
+    }
+
+    /// Returns true if the calls to `destination` go through a proxy that has returned a response
+    /// within `timeout`.
+    pub fn has_live_proxy(&mut self, destination: PeerId, now: Instant, timeout: Duration) -> bool {
+        let usage = self.find_usage(destination, now).filter(|x| x.cost_bytes <= DIAL_COST_BYTES);
+        let activity = usage.and_then(|usage| self.activities.get(&usage.proxy.id));
+        activity.is_some_and(|activity| now < activity.response_time + timeout)
+    }
+
+    /// Calls `update` with the activity of `proxy`, and returns its output.
+    pub(super) fn update_activity<T>(
+        &mut self,
+        proxy: PeerId,
+        update: impl FnOnce(&mut ProxyActivity) -> T,
+    ) -> T {
+        let mut activity = self.activities.get(&proxy).copied().unwrap_or_default();
+        let output = update(&mut activity);
+        self.activities.insert(proxy, activity);
+        output
     }
 
     /// Counts a request of `byte_count` bytes, and returns false if a dial is cheaper. The costs of a
