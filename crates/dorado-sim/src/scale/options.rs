@@ -51,6 +51,12 @@ pub struct ScaleOptions {
     /// meanwhile, so that the popular stations get caches.
     #[arg(long, default_value = "15s", value_parser = parse_duration)]
     pub warmup: Duration,
+    /// The scans per second of a crowd, which reads the top station from the end of the warm-up on.
+    #[arg(long, default_value_t = 0.0, value_parser = |text: &str| parse_number(text, 10_000.0))]
+    pub crowd_scan_rate: f64,
+    /// The readings per second that the top station appends, besides its share of the load.
+    #[arg(long, default_value_t = 0.0, value_parser = |text: &str| parse_number(text, 100.0))]
+    pub crowd_write_rate: f64,
     /// The length of each measured period.
     #[arg(long, default_value = "45s", value_parser = parse_positive_duration)]
     pub duration: Duration,

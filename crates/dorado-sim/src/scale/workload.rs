@@ -127,6 +127,10 @@ impl Workload {
         for station in scan_ranking.list_stations_above(POPULAR_SCANS_PER_SECOND / scan_rate) {
             readings_per_value[station] = 1;
         }
+        let top_station = scan_ranking.stations[0];
+        if options.crowd_scan_rate >= POPULAR_SCANS_PER_SECOND {
+            readings_per_value[top_station] = 1;
+        }
         let [write_times, scan_times] =
             [DESIGN_WRITES_PER_SECOND, DESIGN_SCANS_PER_SECOND].map(|design_rate| {
                 let rate = design_rate * options.load * options.peers as f64;
@@ -134,8 +138,15 @@ impl Workload {
             });
         let mut arrivals = Vec::new();
         let mut append_times = vec![Vec::new(); station_count];
-        for time in write_times {
-            let station = write_ranking.draw_station(random);
+        let generate_crowd_times = |rate: f64, stream: u64| {
+            let random = Random::from_seed(options.seed ^ stream << 32);
+            generate_poisson_times(rate, options.get_load_duration(), random)
+        };
+        let mut writes: Vec<_> =
+            write_times.map(|time| (time, write_ranking.draw_station(random))).collect();
+        writes.extend(generate_crowd_times(options.crowd_write_rate, 1).map(|x| (x, top_station)));
+        writes.sort();
+        for (time, station) in writes {
             let scanned_value_count = scanned_reading_count.div_ceil(readings_per_value[station]);
             let index =
                 OLD_READING_COUNT + scanned_value_count + append_times[station].len() as u32;
@@ -150,12 +161,17 @@ impl Workload {
             let station = scan_ranking.draw_station(random);
             arrivals.push(Arrival { time, station, reading_index: None });
         }
+        for time in generate_crowd_times(options.crowd_scan_rate, 2) {
+            if time >= options.warmup {
+                arrivals.push(Arrival { time, station: top_station, reading_index: None });
+            }
+        }
         arrivals.sort_by_key(|arrival| arrival.time);
         let create_slots =
             |times: &Vec<_>| times.iter().map(|_| AtomicU64::new(u64::MAX)).collect();
         Workload {
             station_count,
-            top_station: scan_ranking.stations[0],
+            top_station,
             arrivals,
             profile: options.profile,
             reading_bytes,
