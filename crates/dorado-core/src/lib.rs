@@ -16,6 +16,7 @@ pub mod downlink_window;
 pub mod duration;
 pub mod entry;
 pub mod erasure;
+pub mod forwarders;
 pub mod gossip;
 pub mod hedge;
 pub mod horizon;

@@ -1,16 +1,18 @@
 //! When a holder refers a reader to other peers, and to which.
 //!
-//! The rows that an earlier reader has come from its cache. Large ones that were written since come
-//! from a **forwarder**, which fetches each of them from the holder once.
+//! Small values come in whole segments from the **cache** of an earlier reader. The fragments of large
+//! ones come from [forwarders](crate::forwarders).
 
 use std::{collections::VecDeque, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Contact, WriteId, hotspot::HOME_UPLOAD_BYTES_PER_SECOND};
+use crate::{Contact, hotspot::HOME_UPLOAD_BYTES_PER_SECOND};
 
 /// The fraction of the uplink that foreground traffic must use before readers are asked to cache.
-pub const CACHING_UTILIZATION: f64 = 0.15;
+const CACHING_UTILIZATION: f64 = 0.15;
+/// The same for the demand, which one page in the last third of a second reaches on a home link.
+const CACHING_DEMAND_FRACTION: f64 = 0.08;
 /// The fraction from which readers are referred to each other. Below it, the queue at the uplink is
 /// shorter than the handshakes and the slow start of a call to a cache.
 const REFERRAL_UTILIZATION: f64 = 0.55;
@@ -21,8 +23,18 @@ const REPAIR_REFERRAL_UTILIZATION: f64 = 0.3;
 pub const MAX_READER_COUNT: usize = 1024;
 /// See [`MAX_READER_COUNT`].
 pub const MAX_ASKED_READER_COUNT: usize = 4096;
-/// A shorter fragment costs the holder less than the handshake with a forwarder costs the reader.
-pub const MIN_FORWARDED_FRAGMENT_BYTES: usize = 2000;
+/// Fewer fragment bytes cost the holder less than the handshake with a forwarder costs the reader.
+pub const MIN_FORWARDED_BYTES: usize = 2000;
+/// The mean length of a page's rows from which it is forwarded. A reader names each row to a forwarder.
+pub const MIN_FORWARDED_ROW_BYTES: usize = 4 << 10;
+
+/// The time in which the weight of a page in the demand falls by a factor of e. A crowd shows in the
+/// demand before its bytes have been sent, and stays there when other peers send them.
+const DEMAND_WINDOW: Duration = Duration::from_millis(500);
+/// The use of its uplink up to which a holder that names forwarders still sends fragments itself.
+const TARGET_UTILIZATION: f64 = 0.7;
+/// The least and the most of the uplink that those fragments get.
+const SHARED_FRACTIONS: (f64, f64) = (0.02, 0.5);
 
 /// The time over which the upload rate is averaged.
 const RATE_WINDOW: Duration = Duration::from_secs(3);
@@ -38,20 +50,33 @@ const CACHE_UTILIZATION: f64 = 0.33;
 /// The age at which a reader may have evicted its page or left.
 const MAX_READER_AGE: Duration = Duration::from_secs(30);
 
-/// The fraction of a forwarder's uplink that a holder uses, and the backlog up to which it adds to that.
-const FORWARDER_UTILIZATION: f64 = 0.4;
-const MAX_FORWARDER_BACKLOG: Duration = Duration::from_millis(100);
-/// The time for which a forwarder is named. The holder does not hear if it fails meanwhile.
-const FORWARDER_LIFETIME: Duration = Duration::from_secs(3);
-const MAX_FORWARDER_COUNT: usize = 64;
+/// The sender of a read, to which the holder may refer later readers.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reader {
+    /// Its id and address.
+    pub contact: Contact,
+    /// The rate of its uplink, or that of a home link if it knows none.
+    pub uplink_bytes_per_second: u64,
+    /// True if other peers can dial it without an introduction.
+    pub is_reachable: bool,
+}
 
-/// The peers that send the fragments that a page leaves out.
+/// A peer that sends what a page leaves out.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Referral {
-    /// An earlier reader, which has probably cached the values.
-    pub cache: Contact,
-    /// A forwarder, and the writes that `cache` lacks.
-    pub forwarder: Option<(Contact, Vec<WriteId>)>,
+    /// An earlier reader.
+    pub peer: Contact,
+    /// `None` if `peer` is a cache, which sends only what it has.
+    pub forwarding: Option<Forwarding>,
+}
+
+/// What a reader needs in order to use a forwarder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forwarding {
+    /// The peers through which it gets a fragment that it lacks, nearest first. The last is the holder.
+    pub upstreams: Vec<Contact>,
+    /// The rate of its uplink.
+    pub uplink_bytes_per_second: u64,
 }
 
 /// What a peer has sent since it started, and what waits to be sent.
@@ -74,6 +99,10 @@ pub struct UplinkMeter {
     foreground_rate: f64,
     repair_rate: f64,
     total_rate: f64,
+    /// The bytes per second that this peer's slots would send if no reader were referred.
+    demand_rate: f64,
+    /// The pages per second in `demand_rate`, without the shortest.
+    page_rate: f64,
     /// Since when every sample has had a long queue.
     queue_start: Option<Duration>,
     /// The rate of an uplink without a limit when it was last full, and that time.
@@ -99,6 +128,9 @@ impl UplinkMeter {
         update_rate(&mut self.foreground_rate, foreground_bytes);
         update_rate(&mut self.repair_rate, counters.repair_bytes.saturating_sub(last.repair_bytes));
         update_rate(&mut self.total_rate, counters.total_bytes.saturating_sub(last.total_bytes));
+        let decay = (-elapsed.div_duration_f64(DEMAND_WINDOW)).exp();
+        self.demand_rate *= decay;
+        self.page_rate *= decay;
         // A queue also forms before one slow receiver, so a low rate is no evidence of the capacity.
         let rate = self.total_rate.max(HOME_UPLOAD_BYTES_PER_SECOND as f64);
         let has_queue = counters.queued_bytes as f64 >= rate * MIN_QUEUE_DELAY.as_secs_f64();
@@ -113,9 +145,36 @@ impl UplinkMeter {
         Some((capacity, self.foreground_rate / capacity))
     }
 
-    /// Returns true if an uplink of `capacity` was busy enough for referrals at the last measurement.
+    /// Records a page of which the reader lacks `byte_count` bytes of this peer's slot.
+    pub fn record_demand(&mut self, byte_count: usize) {
+        self.demand_rate += byte_count as f64 / DEMAND_WINDOW.as_secs_f64();
+        if byte_count >= MIN_FORWARDED_BYTES {
+            self.page_rate += DEMAND_WINDOW.as_secs_f64().recip();
+        }
+    }
+
+    /// Returns the bytes per second that this peer would send if it referred no reader.
+    pub fn get_demand_rate(&self) -> f64 {
+        self.demand_rate
+    }
+
+    /// Returns the bytes that an uplink of `capacity` can send for each page.
+    pub fn compute_page_share(&self, capacity: f64) -> usize {
+        let free_fraction =
+            TARGET_UTILIZATION - (self.foreground_rate + self.repair_rate) / capacity;
+        let shared_rate = capacity * free_fraction.clamp(SHARED_FRACTIONS.0, SHARED_FRACTIONS.1);
+        (shared_rate / self.page_rate.max(1.0)) as usize
+    }
+
+    /// Returns true if an uplink of `capacity` was busy enough for caching at the last measurement.
+    pub fn requires_caching(&self, capacity: f64) -> bool {
+        self.foreground_rate / capacity >= CACHING_UTILIZATION
+            || self.demand_rate / capacity >= CACHING_DEMAND_FRACTION
+    }
+
+    /// Returns true if it was busy enough for referrals.
     pub fn requires_referrals(&self, capacity: f64) -> bool {
-        self.foreground_rate / capacity >= REFERRAL_UTILIZATION
+        self.foreground_rate.max(self.demand_rate) / capacity >= REFERRAL_UTILIZATION
             || self.foreground_rate.min(self.repair_rate) / capacity >= REPAIR_REFERRAL_UTILIZATION
     }
 }
@@ -145,53 +204,4 @@ pub fn compute_naming_interval(page_bytes: usize, upload_rate: f64) -> Duration 
 pub fn push_bounded<R>(readers: &mut VecDeque<R>, reader: R, max_count: usize) {
     readers.drain(..(readers.len() + 1).saturating_sub(max_count));
     readers.push_back(reader);
-}
-
-struct Forwarder<P> {
-    peer: P,
-    expiry_time: Duration,
-    /// When its fraction of the uplink has sent all that readers were referred to it for.
-    idle_time: Duration,
-}
-
-/// A holder's forwarders. They are as few as their uplinks allow, since it sends each row to every one.
-pub struct ForwarderPool<P> {
-    /// Newest first.
-    forwarders: Vec<Forwarder<P>>,
-}
-
-impl<P> Default for ForwarderPool<P> {
-    fn default() -> ForwarderPool<P> {
-        ForwarderPool { forwarders: Vec::new() }
-    }
-}
-
-impl<P: Copy + PartialEq> ForwarderPool<P> {
-    /// Returns a forwarder with a short backlog, or else `spare` if the pool has space for it.
-    pub fn choose_forwarder(&self, now: Duration, spare: P) -> Option<P> {
-        let live = || self.forwarders.iter().filter(|forwarder| now < forwarder.expiry_time);
-        let ready = live().find(|forwarder| forwarder.idle_time <= now + MAX_FORWARDER_BACKLOG);
-        ready
-            .map(|forwarder| forwarder.peer)
-            .or((live().count() < MAX_FORWARDER_COUNT).then_some(spare))
-    }
-
-    /// Records that a reader was referred to `peer` for `byte_count` bytes.
-    pub fn charge_forwarder(
-        &mut self,
-        now: Duration,
-        peer: P,
-        byte_count: usize,
-        upload_rate: f64,
-    ) {
-        self.forwarders.retain(|forwarder| now < forwarder.expiry_time);
-        let cost = Duration::from_secs_f64(byte_count as f64 / upload_rate / FORWARDER_UTILIZATION);
-        match self.forwarders.iter_mut().find(|forwarder| forwarder.peer == peer) {
-            Some(forwarder) => forwarder.idle_time = forwarder.idle_time.max(now) + cost,
-            None => self.forwarders.insert(
-                0,
-                Forwarder { peer, expiry_time: now + FORWARDER_LIFETIME, idle_time: now + cost },
-            ),
-        }
-    }
 }

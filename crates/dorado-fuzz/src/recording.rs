@@ -155,7 +155,8 @@ fn build_heavy_load_requests() -> [PeerRequest; 29] {
         FetchCachedFragments {
             writes,
             fragment_index: 0,
-            holder: Some(holder),
+            byte_count: 1,
+            upstreams: vec![holder],
             priority: Priority::HIGHEST,
         }
         .into(),

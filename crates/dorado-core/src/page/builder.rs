@@ -205,6 +205,11 @@ impl<'a> PageBuilder<'a> {
         self.byte_count
     }
 
+    /// Returns the number of entries that were pushed.
+    pub fn get_entry_count(&self) -> usize {
+        self.entry_count as usize
+    }
+
     /// Returns true if no further entry may be pushed.
     #[inline]
     pub fn is_full(&self) -> bool {

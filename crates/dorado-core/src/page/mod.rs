@@ -19,7 +19,7 @@ use crate::{
 pub use self::builder::PageBuilder;
 
 /// Mean entries per segment.
-const MEAN_SEGMENT_ENTRIES: u64 = 64;
+pub const MEAN_SEGMENT_ENTRIES: u64 = 64;
 /// The parts into which the listing of a page's entries is divided.
 pub const LISTING_PART_COUNT: usize = READ_QUORUM;
 /// Key and value bytes after which a page ends.

@@ -62,7 +62,7 @@ pub struct PageAnswer {
     pub role: Role,
     /// Its entries or their digests, and its fragments, or `None` if that equals the reader's own page.
     pub page: Option<Page>,
-    /// The peers that send the fragments that it left out.
+    /// The cache that has the segments that it left out.
     pub referral: Option<Referral>,
 }
 
@@ -252,7 +252,7 @@ impl ReadQuorum {
         if self.is_referred() && answered.len() >= READ_QUORUM {
             self.accepts_referrals = false;
             let mut caches: Vec<_> =
-                self.referrals.iter().map(|(_, referral)| referral.cache).collect();
+                self.referrals.iter().map(|(_, referral)| referral.peer).collect();
             caches.sort();
             caches.dedup();
             return Some(ReadAction::FetchSegments(caches, self.answers.list_cached_segments()));

@@ -2,12 +2,18 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use dorado_core::referral::{ForwarderPool, UplinkCounters, UplinkMeter};
+use dorado_core::{
+    Contact, KeyInterval, PeerId,
+    forwarders::{ForwarderPool, ForwardingRequest, MAX_UPSTREAM_COUNT},
+    quorum::SLOT_COUNT,
+    referral::{Reader, UplinkCounters, UplinkMeter},
+};
 use proptest::prelude::*;
 
 use crate::strategies::build_config;
 
 const RATE: u64 = 10_000_000;
+const HOME_RATE: u64 = 2_500_000;
 
 /// Returns the capacity after each second, of a peer without a limit that sends at `RATE`.
 fn measure_capacities(get_queued_bytes: impl Fn(u64) -> u64) -> Vec<Option<f64>> {
@@ -52,20 +58,51 @@ fn repair_lowers_the_utilization_from_which_readers_are_referred() {
     assert!(!requires_referrals(50, 10) && !requires_referrals(25, 70));
 }
 
+#[test]
+fn crowd_shows_in_the_demand_before_a_byte_is_sent_and_one_page_does_not() {
+    let (mut meter, capacity) = (UplinkMeter::default(), HOME_RATE as f64);
+    let mut record_page = |milliseconds| {
+        let time = Duration::from_millis(milliseconds);
+        meter.measure_utilization(time, UplinkCounters::default(), Some(HOME_RATE));
+        meter.record_demand(200_000);
+        meter.requires_referrals(capacity)
+    };
+    assert_eq!([0, 40, 80, 120, 3000].map(&mut record_page), [false, false, false, true, false]);
+}
+
+fn create_reader(number: u32) -> Reader {
+    let id = PeerId(u128::from(number).to_le_bytes());
+    let contact = Contact { id, address: ([10, 0, 0, 1], 1).into() };
+    Reader { contact, uplink_bytes_per_second: HOME_RATE, is_reachable: true }
+}
+
 proptest! {
     #![proptest_config(build_config(30))]
 
     #[test]
-    fn forwarders_are_few_and_none_is_overloaded(byte_count in 2000..50_000usize, rate in 10..500u32) {
+    fn forwarders_are_few_and_none_is_overloaded(
+        byte_count in 2000..200_000usize,
+        rate in 10..500u32,
+        slot_index in 0..SLOT_COUNT,
+    ) {
         let (mut pool, mut forwarded_bytes) = (ForwarderPool::default(), BTreeMap::new());
-        for reader in 0..3 * rate {
-            let now = Duration::from_secs(reader.into()) / rate;
-            let forwarder = pool.choose_forwarder(now, reader).unwrap();
-            pool.charge_forwarder(now, forwarder, byte_count, 2.5e6);
-            *forwarded_bytes.entry(forwarder).or_insert(0) += byte_count;
+        let keys = &KeyInterval::default();
+        for number in 0..10 * rate {
+            let (now, reader) = (Duration::from_secs(number.into()) / rate, create_reader(number));
+            let (id, upload_rate) = (reader.contact.id, HOME_RATE as f64);
+            let request = ForwardingRequest { reader: id, slot_index, keys, byte_count, upload_rate };
+            let forwarder = pool.assign_forwarder(now, &request, |_| false);
+            pool.record_reader(now, reader, keys.clone());
+            if number >= 7 * rate {
+                let forwarder = forwarder.expect("the crowd has had readers for 7 s");
+                let id = forwarder.reader.contact.id;
+                prop_assert!(forwarder.upstreams.len() <= MAX_UPSTREAM_COUNT);
+                prop_assert!(forwarder.upstreams.iter().all(|upstream| upstream.id != id));
+                *forwarded_bytes.entry(id).or_insert(0) += byte_count;
+            }
         }
-        // A forwarder passes on 1 MB/s for 3 s.
-        prop_assert!(forwarded_bytes.values().all(|count| *count <= 3_150_000));
-        prop_assert!(forwarded_bytes.len() <= 1 + byte_count * rate as usize / 900_000);
+        // A forwarder passes on 1 MB/s in those 3 s, and each is replaced at most once.
+        prop_assert!(forwarded_bytes.values().all(|count| *count <= 3_150_000 + byte_count));
+        prop_assert!(forwarded_bytes.len() <= 2 * (2 + byte_count * rate as usize / 900_000));
     }
 }

@@ -177,7 +177,7 @@ fn stand_ins_and_pages_for_other_keys_never_complete_a_read() {
 
 #[test]
 fn cache_resolves_a_digest_only_with_its_entries_and_supplies_only_values_with_their_hash() {
-    let referral = Referral { cache: create_contact(20), forwarder: None };
+    let referral = Referral { peer: create_contact(20), forwarding: None };
     for (counter, value, is_resolved, value_count) in
         [(1, "value", true, 5), (1, "VALUE", true, 0), (2, "value", false, 5)]
     {
@@ -189,7 +189,7 @@ fn cache_resolves_a_digest_only_with_its_entries_and_supplies_only_values_with_t
             })
         });
         assert!(
-            matches!(&action, Some(ReadAction::FetchSegments(caches, _)) if *caches == [referral.cache])
+            matches!(&action, Some(ReadAction::FetchSegments(caches, _)) if *caches == [referral.peer])
         );
         read.handle_cached_segment(create_rows(counter), Bytes::from(value.repeat(5)));
         assert_eq!(matches!(read.poll_action(), Some(ReadAction::Finish(_))), is_resolved);

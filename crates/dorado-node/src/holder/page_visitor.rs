@@ -8,7 +8,7 @@ use dorado_core::{
 };
 use dorado_storage::{RowView, ScanVisitor, Sequence};
 
-use super::referral::ReferralPlan;
+use super::referral::CachePlan;
 
 /// The entry of a fragment this large is always listed, so that the fragment is of use to the reader
 /// even if the holder that lists the entries fails.
@@ -21,8 +21,10 @@ pub struct PageVisitor<'a, 'b> {
     pub slot_index: u8,
     pub descriptor: &'b Descriptor,
     pub first_recent_sequence: Sequence,
-    pub referral: Option<&'a mut ReferralPlan>,
+    pub cache: Option<&'a CachePlan>,
     pub cached_writes: &'a [WriteId],
+    /// The bytes of the visited values among `cached_writes`.
+    pub cached_bytes: usize,
     /// The page depends on the writes up to this one anyway, or they are durable.
     pub base_sequence: Sequence,
     /// The keys that had no entry at some time after that write. They are left out.
@@ -35,7 +37,7 @@ pub struct PageVisitor<'a, 'b> {
 
 impl ScanVisitor for PageVisitor<'_, '_> {
     fn accepts_blocks(&self) -> bool {
-        self.hashes == HashInterval::ALL && self.referral.is_none()
+        self.hashes == HashInterval::ALL && self.cache.is_none()
     }
 
     /// A block has no tombstone, no pending fragment and no row that is still in memory.
@@ -66,7 +68,7 @@ impl ScanVisitor for PageVisitor<'_, '_> {
             row.entry.as_ref().filter(|entry| !self.descriptor.counters.is_purged(entry))
         {
             self.sequence = self.sequence.max(row.sequence);
-            let is_cached = self.referral.as_ref().is_some_and(|plan| plan.is_cached(row));
+            let is_cached = self.cache.is_some_and(|plan| plan.is_cached(row));
             if is_cached {
                 self.builder.mark_cached();
             }
@@ -75,13 +77,15 @@ impl ScanVisitor for PageVisitor<'_, '_> {
                 let key = KeyInterval::from_key(&row.key.into());
                 self.lacking_keys = Some(key.extend(self.lacking_keys.as_ref().unwrap_or(&key)));
             }
+            let is_known = self.cached_writes.contains(&entry.version.write_id);
+            if is_known {
+                self.cached_bytes += entry.get_value_bytes();
+            }
+            let is_referred = is_cached && self.cache.is_some_and(|plan| !plan.sends_edges);
             self.builder.push_entry(row.key, entry, |output| {
-                !is_cached
-                    && !self.cached_writes.contains(&entry.version.write_id)
-                    && position.is_some_and(|position| {
-                        !self.referral.as_mut().is_some_and(|plan| plan.forward_fragment(entry))
-                            && row.read_fragment(position, output)
-                    })
+                !is_known
+                    && !is_referred
+                    && position.is_some_and(|position| row.read_fragment(position, output))
             });
         }
         if self.builder.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }

@@ -2,7 +2,8 @@
 
 use dorado_core::{
     RangeId, SlotSet,
-    page::{MAX_LISTED_WRITES, Page, PageBuilder, PageContent, PageQuery},
+    page::{MAX_LISTED_WRITES, Page, PageBuilder, PageContent, PageQuery, Segment},
+    quorum::DATA_FRAGMENT_COUNT,
     region::Role,
 };
 use dorado_storage::Sequence;
@@ -28,7 +29,8 @@ impl Holder {
             ..
         } = request;
         cached_writes.truncate(MAX_LISTED_WRITES);
-        let (requests_caching, mut referral) = self.plan_referral(&query, reader);
+        let reader = reader.filter(|_| query.reads_values);
+        let plan = reader.and_then(|reader| self.plan_referral(&query, reader.contact));
         let state = self.regions.state.read();
         let held = state.check_range(range, Role::Unsynced)?;
         let slot_index = held.check_read(self.ring.get_id(), minimum_role)?;
@@ -51,53 +53,73 @@ impl Holder {
             slot_index,
             descriptor: &held.region.descriptor,
             first_recent_sequence: state.recent_writes.get_first_sequence(now),
-            referral: referral.as_mut(),
+            cache: plan.as_ref().and_then(|plan| plan.cache.as_ref()),
             cached_writes: &cached_writes,
+            cached_bytes: 0,
             base_sequence,
             omitted_keys: &omitted_keys,
             sequence: held.sequence,
             lacking_keys: None,
         };
-        // A referral has already left out what the reader can get elsewhere.
-        if let Some(byte_limit) = fragment_limit.filter(|_| visitor.referral.is_none()) {
+        // A page that names a cache already leaves out what the reader can get there.
+        if let Some(byte_limit) = fragment_limit.filter(|_| visitor.cache.is_none()) {
             visitor.builder.limit_fragments(byte_limit);
         }
         let interval = super::regions::exclude_archived_rows(&query.interval);
         self.regions.store.scan_blocks(&interval, query.direction, &mut visitor)?;
-        let PageVisitor { builder, sequence, lacking_keys, .. } = visitor;
+        let PageVisitor { builder, sequence, lacking_keys, cached_bytes, .. } = visitor;
+        let descriptor = held.region.descriptor.clone();
         let role = held.role;
         let complete_epoch =
             if minimum_role == Role::StandIn { held.region.complete_epoch } else { 0 };
         drop(state);
         // Repair, and the second request of a read, name no reader, and are no load of clients.
-        let span = builder.get_key_span().filter(|_| query.reads_values && reader.is_some());
-        span.iter().for_each(|span| self.record_read(span, query.hashes, builder.get_byte_count()));
-        if let Some((contact, keys)) = reader.zip(span).filter(|_| requests_caching) {
-            let keys = rectangle.with_interval(keys);
-            let page_bytes = builder.get_byte_count();
-            self.record_reader(RecentReader {
-                contact,
-                keys,
-                direction: query.direction,
-                sequence,
-                page_bytes,
-            });
+        let span = builder.get_key_span().filter(|_| reader.is_some());
+        let (page_bytes, row_count) = (builder.get_byte_count(), builder.get_entry_count());
+        span.iter().for_each(|span| self.record_read(span, query.hashes, page_bytes));
+        let (mut page, mut omits_fragments) = builder.finish_limited();
+        let requests_caching = plan.as_ref().is_some_and(|plan| plan.requests_caching);
+        let share_bytes = plan.as_ref().and_then(|plan| plan.share_bytes);
+        let (mut referral, mut requests_confirmation) = (None, false);
+        if let Some(((plan, reader), keys)) = plan.zip(reader).zip(span) {
+            let (keys, direction) = (rectangle.with_interval(keys), query.direction);
+            let recent = RecentReader { reader, keys, direction, page_bytes, row_count, sequence };
+            requests_confirmation = requests_caching && !recent.has_large_rows();
+            let is_lacking = |x: &&Segment| !content.known_segments.contains(&x.digest);
+            let lacking_count = page.segments.iter().filter(is_lacking).count();
+            let lacking_bytes = (page_bytes - cached_bytes) / DATA_FRAGMENT_COUNT * lacking_count
+                / page.segments.len();
+            let slot = (&*descriptor, slot_index.into());
+            referral = self.finish_referral(plan, recent, slot, lacking_bytes);
         }
-        let (page, omits_fragments) = builder.finish_limited();
+        if referral.as_ref().is_some_and(|referral| referral.forwarding.is_some()) {
+            omits_fragments = true;
+            for segment in &mut page.segments {
+                (segment.fragments, segment.lacking_indexes) = Default::default();
+            }
+        }
         let free_uplink = fragment_limit.and_then(|_| self.measure_free_uplink());
         let report = fragment_limit.map(|_| SourceReport {
             omits_fragments,
             free_bytes_per_second: free_uplink.map(|(rate, _)| rate),
             is_uplink_busy: free_uplink.is_some_and(|(_, is_busy)| is_busy),
+            share_bytes,
             lacking_keys,
             unspared_keys: (self.regions)
                 .find_changed_interval(&rectangle.with_interval(page.coverage.clone())),
         });
         let page =
             Some(page).filter(|page| known_page.is_none_or(|known| known != page.compute_digest()));
-        let referral = referral.map(|plan| self.finish_referral(plan));
         Ok(Reply {
-            value: PageReply { role, complete_epoch, page, requests_caching, referral, report },
+            value: PageReply {
+                role,
+                complete_epoch,
+                page,
+                requests_caching,
+                requests_confirmation,
+                referral,
+                report,
+            },
             sequence,
         })
     }
@@ -115,8 +137,9 @@ impl Holder {
             slot_index: held.slot_index.ok_or(Refusal::NotSynced)?,
             descriptor: &held.region.descriptor,
             first_recent_sequence: Sequence::MAX,
-            referral: None,
+            cache: None,
             cached_writes: &[],
+            cached_bytes: 0,
             base_sequence: Sequence::MAX,
             omitted_keys: &[],
             sequence: held.sequence,

@@ -1,19 +1,19 @@
 //! Refers readers of a popular interval to its recent readers.
 //!
 //! A popular station outgrows the uplinks of its 14 holders, and would leave them nothing for
-//! repair. So a busy holder still sends its digests, but names a recent reader instead of sending
-//! the entries and fragments that this reader has, and a forwarder for large fragments that it lacks. The
-//! digests decide the version and the value hash checks the bytes, so a cache can cost time but
-//! never changes an answer.
+//! repair. So a busy holder still sends its digests, but names a cache instead of sending segments of
+//! small values, and a forwarder instead of sending large fragments. The digests decide the version and
+//! the value hash checks the bytes, so such a peer can cost time but never changes an answer.
 
 use std::collections::VecDeque;
 
 use dorado_core::{
-    Contact, Direction, Entry, Rectangle, WriteId,
-    page::PageQuery,
+    Contact, Descriptor, Direction, Rectangle,
+    forwarders::{ForwarderPool, ForwardingRequest},
+    page::{MEAN_SEGMENT_ENTRIES, PageQuery},
     referral::{
-        CACHING_UTILIZATION, ForwarderPool, MAX_ASKED_READER_COUNT, MAX_READER_COUNT,
-        MIN_FORWARDED_FRAGMENT_BYTES, Referral, UplinkCounters, UplinkMeter,
+        Forwarding, MAX_ASKED_READER_COUNT, MAX_READER_COUNT, MIN_FORWARDED_BYTES,
+        MIN_FORWARDED_ROW_BYTES, Reader, Referral, UplinkCounters, UplinkMeter,
         compute_naming_interval, is_candidate_reader, push_bounded,
     },
     repair_policy::Risk,
@@ -31,17 +31,27 @@ const MIN_FREE_FRACTION: f64 = 0.1;
 const BUSY_UTILIZATION: f64 = 0.7;
 /// The backlog that shows the same at once. The utilization is a mean over seconds.
 const BUSY_BACKLOG_SECONDS: f64 = 0.5;
+/// The fraction of the uplink up to which a holder that names a cache sends the fragments of the first
+/// and the last segment itself. The reader would otherwise need another round trip for them.
+const MAX_EDGE_UTILIZATION: f64 = 0.3;
 
-/// A peer that was asked to cache a page.
+/// A page that a reader has got.
 #[derive(Clone)]
 pub struct RecentReader {
-    pub contact: Contact,
+    pub reader: Reader,
     /// From the lowest to the highest key of the page.
     pub keys: Rectangle,
     pub direction: Direction,
     pub page_bytes: usize,
+    pub row_count: usize,
     /// The last write that the page reflects.
     pub sequence: Sequence,
+}
+
+impl RecentReader {
+    pub fn has_large_rows(&self) -> bool {
+        self.page_bytes >= self.row_count * MIN_FORWARDED_ROW_BYTES
+    }
 }
 
 struct ConfirmedReader {
@@ -51,31 +61,27 @@ struct ConfirmedReader {
     next_time: Instant,
 }
 
-/// The referral of a page that is being built.
-pub struct ReferralPlan {
+/// The cache that a page will name.
+pub struct CachePlan {
     cache: RecentReader,
-    forwarder: Option<Contact>,
-    forwarded_writes: Vec<WriteId>,
-    forwarded_bytes: usize,
-    upload_rate: f64,
+    /// True if the page has the fragments of each segment that the cache does not have as a whole.
+    pub sends_edges: bool,
 }
 
-impl ReferralPlan {
+impl CachePlan {
     /// Returns true if the named reader probably has the value of `row`.
     pub fn is_cached(&self, row: &RowView) -> bool {
         row.sequence <= self.cache.sequence && self.cache.keys.contains_key(row.key)
     }
+}
 
-    /// Leaves the fragment of `entry` to the forwarder, and returns true, if that is worth a call.
-    pub fn forward_fragment(&mut self, entry: &Entry) -> bool {
-        let length = entry.get_fragment_length();
-        let is_forwarded = self.forwarder.is_some() && length >= MIN_FORWARDED_FRAGMENT_BYTES;
-        if is_forwarded {
-            self.forwarded_writes.push(entry.version.write_id);
-            self.forwarded_bytes += length;
-        }
-        is_forwarded
-    }
+/// What a holder has decided for a page before it has read the rows.
+pub struct ReferralPlan {
+    pub requests_caching: bool,
+    pub cache: Option<CachePlan>,
+    /// The fragment bytes above which the page names a forwarder.
+    pub share_bytes: Option<usize>,
+    upload_rate: f64,
 }
 
 #[derive(Default)]
@@ -84,7 +90,7 @@ pub struct Referrals {
     /// Only these are named. Age alone is no evidence: behind a long queue no reader has its page yet,
     /// and each miss makes the queue longer.
     readers: VecDeque<ConfirmedReader>,
-    forwarders: ForwarderPool<Contact>,
+    forwarders: ForwarderPool,
     uplink: UplinkMeter,
 }
 
@@ -110,80 +116,100 @@ impl Holder {
         Some((free_rate as u64, has_backlog || utilization >= BUSY_UTILIZATION))
     }
 
-    /// Returns whether `reader` should cache the page of `query`, and the peers to refer it to.
-    pub(super) fn plan_referral(
-        &self,
-        query: &PageQuery,
-        reader: Option<Contact>,
-    ) -> (bool, Option<ReferralPlan>) {
-        let Some(reader) = reader.filter(|_| query.reads_values) else { return (false, None) };
-        let Some((upload_rate, utilization)) = self.measure_uplink() else { return (false, None) };
-        let mut state = self.referrals.lock();
+    /// Returns how the page of `query` is referred, or `None` if the capacity of the uplink is unknown.
+    pub(super) fn plan_referral(&self, query: &PageQuery, reader: Contact) -> Option<ReferralPlan> {
+        let (upload_rate, _) = self.measure_uplink()?;
+        let Referrals { readers, uplink, .. } = &mut *self.referrals.lock();
         let now = self.runtime.now();
-        if !state.uplink.requires_referrals(upload_rate) {
-            return (utilization >= CACHING_UTILIZATION, None);
+        if !uplink.requires_referrals(upload_rate) {
+            let requests_caching = uplink.requires_caching(upload_rate);
+            return Some(ReferralPlan {
+                requests_caching,
+                cache: None,
+                share_bytes: None,
+                upload_rate,
+            });
         }
         let rectangle = query.get_rectangle();
         let mut candidates = Vec::new();
-        let Referrals { readers, forwarders, .. } = &mut *state;
         for (index, confirmed) in readers.iter().enumerate().rev() {
             let ConfirmedReader { reader: earlier, confirmation_time, next_time } = confirmed;
             let age = now.saturating_sub(*confirmation_time);
-            if (now >= *next_time || earlier.contact == reader)
+            if (now >= *next_time || earlier.reader.contact == reader)
                 && is_candidate_reader(age, candidates.len(), earlier.page_bytes, upload_rate)
                 && earlier.direction == query.direction
                 && earlier.keys.overlaps(&rectangle)
-                && !self.ring.is_suspected(earlier.contact.id)
+                && !self.ring.is_suspected(earlier.reader.contact.id)
             {
                 candidates.push(index);
             }
         }
-        let get_contact = |index: &usize| readers[*index].reader.contact;
         let draw_candidate = || candidates.get(self.runtime.generate_below(candidates.len()));
         // The reader's own cache costs no transfer, and no further call if the holder sends the rest.
-        let own = candidates.iter().find(|index| get_contact(index) == reader);
-        let spare = draw_candidate().filter(|_| own.is_none()).map(get_contact);
-        let forwarder = spare.and_then(|spare| forwarders.choose_forwarder(now, spare));
+        let own = candidates.iter().find(|index| readers[**index].reader.reader.contact == reader);
         let cache = own.or(draw_candidate()).map(|&index| {
             let ConfirmedReader { reader: cache, next_time, .. } = &mut readers[index];
             if own.is_none() {
                 *next_time = now + compute_naming_interval(cache.page_bytes, upload_rate);
             }
-            cache.clone()
+            let edge_fraction = 2.0 * MEAN_SEGMENT_ENTRIES as f64 / cache.row_count as f64;
+            let edge_rate = uplink.get_demand_rate() * edge_fraction.min(1.0);
+            let sends_edges = own.is_none() && edge_rate < upload_rate * MAX_EDGE_UTILIZATION;
+            CachePlan { cache: cache.clone(), sends_edges }
         });
-        drop(state);
-        let plan = cache.map(|cache| {
-            let forwarder = forwarder.filter(|forwarder| !self.ring.is_suspected(forwarder.id));
-            ReferralPlan {
-                cache,
-                forwarder,
-                forwarded_writes: Vec::new(),
-                forwarded_bytes: 0,
-                upload_rate,
-            }
-        });
-        (true, plan)
+        let share_bytes = Some(uplink.compute_page_share(upload_rate));
+        Some(ReferralPlan { requests_caching: true, cache, share_bytes, upload_rate })
     }
 
-    /// Returns the referral of a finished page.
-    pub(super) fn finish_referral(&self, plan: ReferralPlan) -> Referral {
-        let forwarder = plan.forwarder.filter(|_| plan.forwarded_bytes > 0);
-        if let Some(forwarder) = forwarder {
-            let forwarders = &mut self.referrals.lock().forwarders;
-            let now = self.runtime.now();
-            forwarders.charge_forwarder(now, forwarder, plan.forwarded_bytes, plan.upload_rate);
+    /// Records `page`, of whose fragments in `slot_index` the reader lacks `lacking_bytes`, and returns its referral.
+    pub(super) fn finish_referral(
+        &self,
+        plan: ReferralPlan,
+        page: RecentReader,
+        (descriptor, slot_index): (&Descriptor, usize),
+        lacking_bytes: usize,
+    ) -> Option<Referral> {
+        let Referrals { asked_readers, forwarders, uplink, .. } = &mut *self.referrals.lock();
+        let now = self.runtime.now();
+        uplink.record_demand(lacking_bytes);
+        let name_forwarder = || {
+            plan.share_bytes.filter(|share_bytes| {
+                page.has_large_rows() && lacking_bytes > MIN_FORWARDED_BYTES.max(*share_bytes)
+            })?;
+            let (reader, keys) = (page.reader.contact.id, &page.keys.interval);
+            let request = ForwardingRequest {
+                reader,
+                slot_index,
+                keys,
+                byte_count: lacking_bytes,
+                upload_rate: plan.upload_rate,
+            };
+            let is_excluded =
+                |peer| descriptor.find_slot(peer).is_some() || self.ring.is_suspected(peer);
+            let mut forwarder = forwarders.assign_forwarder(now, &request, is_excluded)?;
+            forwarder.upstreams.push(self.ring.get_contact());
+            let forwarding = Forwarding {
+                upstreams: forwarder.upstreams,
+                uplink_bytes_per_second: forwarder.reader.uplink_bytes_per_second,
+            };
+            Some(Referral { peer: forwarder.reader.contact, forwarding: Some(forwarding) })
+        };
+        let name_cache =
+            |plan: &CachePlan| Referral { peer: plan.cache.reader.contact, forwarding: None };
+        let referral = plan.cache.as_ref().map(name_cache).or_else(name_forwarder);
+        if plan.requests_caching && page.has_large_rows() {
+            forwarders.record_reader(now, page.reader, page.keys.interval);
+        } else if plan.requests_caching {
+            push_bounded(asked_readers, page, MAX_ASKED_READER_COUNT);
         }
-        Referral {
-            cache: plan.cache.contact,
-            forwarder: forwarder.map(|peer| (peer, plan.forwarded_writes)),
-        }
+        referral
     }
 
     /// Records that a reader has cached the keys in `request`, of the last page that it got of them.
     pub fn handle_confirm_caching(&self, request: ConfirmCaching) {
         let Referrals { asked_readers, readers, .. } = &mut *self.referrals.lock();
         let is_confirmed = |asked: &RecentReader| {
-            asked.contact.id == request.reader && asked.keys.overlaps(&request.keys)
+            asked.reader.contact.id == request.reader && asked.keys.overlaps(&request.keys)
         };
         let index = asked_readers.iter().rposition(is_confirmed);
         if let Some(mut reader) = index.and_then(|index| asked_readers.remove(index)) {
@@ -192,9 +218,5 @@ impl Holder {
             let confirmed = ConfirmedReader { reader, confirmation_time: now, next_time: now };
             push_bounded(readers, confirmed, MAX_READER_COUNT);
         }
-    }
-
-    pub(super) fn record_reader(&self, reader: RecentReader) {
-        push_bounded(&mut self.referrals.lock().asked_readers, reader, MAX_ASKED_READER_COUNT);
     }
 }

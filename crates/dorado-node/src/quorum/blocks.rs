@@ -24,6 +24,7 @@ use super::{
     list_sources,
     page_window::{ROOM_POLL_INTERVAL, Reservation},
     prefetch::PrefetchCall,
+    referral::{adjust_for_forwarders, fetch_referred_fragments, list_forwarding_sources},
     source_speeds::count_received_bytes,
     sources::choose_hedge_policy,
 };
@@ -122,7 +123,8 @@ impl BlockFetch<'_> {
             Some(prefetch) => prefetch.apply_to_page(sets),
             None => (divide_into_blocks(sets, block_bytes), Vec::new()),
         };
-        let sources = list_sources(self.descriptor, self.ranked_slots.clone(), Vec::new());
+        let mut sources = list_sources(self.descriptor, self.ranked_slots.clone(), Vec::new());
+        sources.extend(list_forwarding_sources(self.holders));
         let mut schedule = self.create_schedule(sets, &blocks, &sources);
         let hedge_delay = choose_hedge_policy(&ring.timing, operation, 0).max_delay;
         let mut request_guard = match request_guard {
@@ -154,7 +156,8 @@ impl BlockFetch<'_> {
         let (mut progress_time, mut timeout_time) = (start, start + hedge_delay);
         let quorum_time = self.holders.get_slowest_latency();
         tracing::trace!(?start, ?quorum_time, row_count = sets.len(), "fetching blocks");
-        let are_uplinks_busy = self.speeds.are_uplinks_busy(self.descriptor, start);
+        let are_uplinks_busy = self.speeds.are_uplinks_busy(self.descriptor, start)
+            && sources.iter().all(|source| source.referral.is_none());
         let required_bytes =
             sets.iter().map(|set| set.count_lacking() * set.length).sum::<usize>() as u64;
         let overlap_bytes = (required_bytes as f64 * OVERLAP_FRACTION) as u64;
@@ -278,13 +281,15 @@ impl BlockFetch<'_> {
         };
         let spans: Vec<_> = blocks.iter().map(get_span).collect();
         let (all_keys, unspared_keys) = (KeyInterval::default(), holders.unite_unspared_keys());
-        let speeds = self.speeds.estimate_speeds(ring, sources, holders);
+        let mut speeds = self.speeds.estimate_speeds(ring, sources, holders);
+        adjust_for_forwarders(ring, descriptor, holders, sources, &mut speeds);
         let describe_source = |(index, source): (usize, &Source)| {
             let (peer, slot_index) = (source.holder.id, source.fragment_index);
             let is_avoided = ring.rpc.get_health().is_avoided(peer, ring.runtime.now());
             let lacking_keys = match &holders.reports[slot_index] {
                 Some((_, report)) if index < SLOT_COUNT => report.lacking_keys.as_ref(),
                 _ if is_avoided || ring.is_suspected(peer) => Some(&all_keys),
+                _ if source.referral.is_some() => None,
                 _ if index >= SLOT_COUNT => unspared_keys.as_ref(),
                 _ if descriptor.is_slot_filling(slot_index) => Some(&all_keys),
                 _ => None,
@@ -316,11 +321,22 @@ pub(super) fn request_block<'a>(
     let set_indexes: Vec<_> = block.filter(is_needed).collect();
     let needed = set_indexes.iter().map(|&index| &sets[index]);
     let lengths: Vec<_> = needed.clone().map(|set| set.length).collect();
-    let writes: Vec<_> = needed.map(|set| (set.key.clone(), set.write_id)).collect();
+    let mut writes: Vec<_> = needed.map(|set| (set.key.clone(), set.write_id)).collect();
     async move {
         let reserved_bytes = reservation.get_byte_count();
         let mut fetched = None;
-        if writes.len() >= MIN_BLOCK_WRITES {
+        if source.referral.is_some() {
+            let (rows, byte_count) = (std::mem::take(&mut writes), lengths.iter().sum());
+            let call = fetch_referred_fragments(
+                ring,
+                &source,
+                rows,
+                byte_count,
+                reserved_bytes,
+                operation,
+            );
+            fetched = Some(call.await);
+        } else if writes.len() >= MIN_BLOCK_WRITES {
             fetched =
                 fetch_block(ring, &source, hashes, &writes, &lengths, reserved_bytes, operation)
                     .await;

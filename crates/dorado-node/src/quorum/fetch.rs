@@ -144,8 +144,8 @@ async fn fetch_from_source(
     byte_count: usize,
     operation: &Operation,
 ) -> Vec<FetchedFragment> {
-    if let Some(referral) = &source.referral {
-        return fetch_referred_fragments(ring, source, referral, writes, operation).await;
+    if source.referral.is_some() {
+        return fetch_referred_fragments(ring, source, writes, byte_count, 0, operation).await;
     }
     if writes.len() >= MIN_INTERVAL_WRITES
         && !operation.class.is_background()

@@ -4,11 +4,12 @@ use std::{pin::pin, sync::Arc};
 
 use dorado_core::{
     Epoch, SlotSet, WriteId,
+    hotspot::HOME_UPLOAD_BYTES_PER_SECOND,
     overload::Priority,
     page::{Digest, Page, PageQuery},
     quorum::SLOT_COUNT,
     read_quorum::{PageAnswer, PagePurpose, ReadAction, ReadOptions, ReadQuorum, ReadRule},
-    referral::Referral,
+    referral::{Reader, Referral},
     region::Role,
     resolve::{Answers, KnownSegment},
 };
@@ -46,11 +47,13 @@ pub struct QuorumAnswers {
     pub complete_epochs: [Option<Epoch>; SLOT_COUNT],
     /// True if a busy holder may refer other readers to this peer.
     pub requests_caching: bool,
+    /// True if one does so only once this peer has confirmed its page.
+    pub requests_confirmation: bool,
     /// The slots that were sent the query, whether or not they have answered.
     pub asked: SlotSet,
-    /// The peers that holders named instead of sending their fragments, each with the holder's slot.
+    /// The caches that holders named instead of sending their segments, each with the holder's slot.
     pub referrals: Vec<(usize, Referral)>,
-    /// Empty unless the read has a `fragment_limit`.
+    /// It has reports only if the read has a `fragment_limit`.
     pub holders: HolderReports,
 }
 
@@ -128,7 +131,12 @@ pub async fn collect_answers(
     let mut round = Round::new(ring, operation, route, "answered", required_count);
     let minimum_role = if purpose == PagePurpose::Sync { Role::StandIn } else { Role::Synced };
     let known_page = read.get_known_page();
-    let mut requests_caching = false;
+    let (mut requests_caching, mut requests_confirmation) = (false, false);
+    let reader = Reader {
+        contact: ring.get_contact(),
+        uplink_bytes_per_second: ring.get_uplink_rate().unwrap_or(HOME_UPLOAD_BYTES_PER_SECOND),
+        is_reachable: ring.rpc.get_traffic_counters().reachability.is_direct(),
+    };
     let mut complete_epochs = [None; SLOT_COUNT];
     let mut predecessor_reads = FuturesUnordered::new();
     let mut prefetch_time = None;
@@ -136,7 +144,7 @@ pub async fn collect_answers(
         match read.poll_action() {
             Some(ReadAction::Finish(quorum)) => break quorum,
             Some(ReadAction::RequestPage { slot_index, content, accepts_referral }) => {
-                let reader = accepts_referral.then(|| ring.get_contact());
+                let reader = accepts_referral.then_some(reader);
                 let cached_writes = cached.writes.clone();
                 // The refusal of a second request would waste the answers so far.
                 let priority = round.get_answer_times()[slot_index]
@@ -189,12 +197,16 @@ pub async fn collect_answers(
                 };
                 match event {
                     Some(Ok(RoundEvent::Answer(index, reply))) => {
-                        let PageReply { role, page, referral, report, .. } = reply;
+                        let PageReply { role, page, mut referral, report, .. } = reply;
+                        if let Some(forwarder) = referral.take_if(|x| x.forwarding.is_some()) {
+                            holders.forwarders[index] = Some(forwarder);
+                        }
                         if let Some(report) = report {
                             let latency = ring.runtime.now() - start;
                             holders.reports[index].get_or_insert((latency, report));
                         }
                         requests_caching |= reply.requests_caching;
+                        requests_confirmation |= reply.requests_confirmation;
                         let lowest = complete_epochs[index].get_or_insert(reply.complete_epoch);
                         *lowest = reply.complete_epoch.min(*lowest);
                         read.handle_answer(
@@ -236,6 +248,7 @@ pub async fn collect_answers(
         synced,
         complete_epochs,
         requests_caching,
+        requests_confirmation,
         asked,
         referrals,
         holders,

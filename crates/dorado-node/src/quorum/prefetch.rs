@@ -99,6 +99,7 @@ impl<'a> Prefetch<'a> {
             let free_rate = report.free_bytes_per_second.unwrap_or(HOME_UPLOAD_BYTES_PER_SECOND);
             if !report.omits_fragments
                 || report.is_uplink_busy
+                || holders.forwarders[slot_index].is_some()
                 || report.lacking_keys.is_some()
                 || self.ring.rpc.find_path(holder.id) == Some(PathKind::Relayed)
                 || self.selected_slots.len() == DATA_FRAGMENT_COUNT

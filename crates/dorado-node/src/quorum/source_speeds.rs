@@ -12,6 +12,7 @@ use dorado_core::{
     downlink_window::{DownlinkState, DownlinkWindow},
     hotspot::HOME_UPLOAD_BYTES_PER_SECOND,
     quorum::SLOT_COUNT,
+    referral::Referral,
 };
 use dorado_net::{PathKind, TrafficClass};
 use dorado_runtime::Instant;
@@ -51,6 +52,8 @@ pub struct HolderReports {
     pub reports: [Option<(Duration, SourceReport)>; SLOT_COUNT],
     /// The slots whose holders had no connection, so that their response times include a dial.
     pub dialled_slots: SlotSet,
+    /// For each slot, the forwarder that its holder has named.
+    pub forwarders: [Option<Referral>; SLOT_COUNT],
 }
 
 impl HolderReports {

@@ -23,7 +23,7 @@ const BACKGROUND_HEDGE_DELAYS_PER_TIMEOUT: u32 = 4;
 pub struct Source {
     pub holder: Contact,
     pub fragment_index: usize,
-    /// The peers that are asked in place of `holder`, which is busy.
+    /// Set if `holder` is an earlier reader, which the slot's busy holder has named.
     pub referral: Option<Referral>,
 }
 
@@ -66,20 +66,22 @@ pub fn list_sources(
     ranked_slots: Vec<usize>,
     referrals: Vec<(usize, Referral)>,
 ) -> Vec<Source> {
-    let referred = referrals.into_iter().map(|(index, referral)| (index, Some(referral)));
-    let present = referred.chain(ranked_slots.into_iter().map(|index| (index, None))).map(
-        |(fragment_index, referral)| Source {
-            holder: descriptor.slots[fragment_index].contact,
-            fragment_index,
-            referral,
-        },
-    );
+    let referred = referrals.into_iter().map(|(fragment_index, referral)| Source {
+        holder: referral.peer,
+        fragment_index,
+        referral: Some(referral),
+    });
+    let present = ranked_slots.into_iter().map(|fragment_index| Source {
+        holder: descriptor.slots[fragment_index].contact,
+        fragment_index,
+        referral: None,
+    });
     let earlier = descriptor.list_fragment_sources().map(|earlier| Source {
         holder: earlier.contact,
         fragment_index: earlier.slot_index.into(),
         referral: None,
     });
-    present.chain(earlier).collect()
+    referred.chain(present).chain(earlier).collect()
 }
 
 /// Returns true if a fetch in `class` is worth a spare source, so that the slowest does not set its time.

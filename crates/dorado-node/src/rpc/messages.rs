@@ -26,7 +26,7 @@ use dorado_core::{
     paxos::{Ballot, Promise, Proposal},
     peer_state::PeerState,
     placement::PeerLoad,
-    referral::Referral,
+    referral::{Reader, Referral},
     region::Role,
     register::KeyPromise,
     restore::{UnlistedReplica, Voters},
@@ -627,8 +627,10 @@ pub struct ConfirmCaching {
 pub struct FetchCachedFragments {
     pub writes: Rows<WriteId>,
     pub fragment_index: u8,
-    /// The holder from which the peer fetches the fragments that it lacks, if it was named to forward them.
-    pub holder: Option<Contact>,
+    /// The length of one fragment of each of `writes`, in all.
+    pub byte_count: usize,
+    /// The peers through which a forwarder fetches what it lacks. The last is the holder.
+    pub upstreams: Vec<Contact>,
     pub priority: Priority,
 }
 
@@ -735,7 +737,7 @@ pub struct ReadPage {
     /// The lowest role that may answer. Only Sync accepts a stand-in. It asks a predecessor with `Unsynced`.
     pub minimum_role: Role,
     /// The sender, for later readers of the same keys, or `None` if it takes no referral.
-    pub reader: Option<Contact>,
+    pub reader: Option<Reader>,
     /// The digest of a page of entries that the sender has.
     pub known_page: Option<Digest>,
     pub priority: Priority,
@@ -752,6 +754,8 @@ pub struct PageReply {
     pub page: Option<Page>,
     /// True if the holder is busy, and may refer later readers to the sender.
     pub requests_caching: bool,
+    /// True if it does so only after a [`ConfirmCaching`].
+    pub requests_confirmation: bool,
     pub referral: Option<Referral>,
     /// `None` unless the request has a `fragment_limit`.
     pub report: Option<SourceReport>,
@@ -766,6 +770,8 @@ pub struct SourceReport {
     pub free_bytes_per_second: Option<u64>,
     /// True if they use most of it.
     pub is_uplink_busy: bool,
+    /// The fragment bytes that it can send to each reader, if they ask for more.
+    pub share_bytes: Option<usize>,
     /// Includes the keys of the page whose fragments the holder lacks.
     pub lacking_keys: Option<KeyInterval>,
     /// Includes the keys of the query that the holder has not sent to its spares yet.

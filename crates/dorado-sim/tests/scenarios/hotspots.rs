@@ -1,9 +1,12 @@
 //! Ranges that split by load, and what becomes of them.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use dorado_core::{
-    Activity, Direction, Entry, hotspot::HotspotPolicy, page::is_segment_end,
+    Activity, Direction, Entry, hotspot::HotspotPolicy, page::is_segment_end, quorum::SLOT_COUNT,
     traffic::REQUEST_BYTES,
 };
 use dorado_sim::{Process, check_loss_recovery};
@@ -249,10 +252,15 @@ async fn start_popular_station(
     readers
 }
 
+/// Gives `upload_limit` to the first 14 peers, which are the holders.
 fn build_popular_options(upload_limit: u64) -> ClusterOptions {
+    let started_count = AtomicUsize::new(0);
     ClusterOptions {
         durability_check_share: 0.0,
-        configure_node: Arc::new(move |config| config.upload_bytes_per_second = Some(upload_limit)),
+        configure_node: Arc::new(move |config| {
+            let is_holder = started_count.fetch_add(1, Relaxed) < SLOT_COUNT;
+            config.upload_bytes_per_second = is_holder.then_some(upload_limit);
+        }),
         ..ClusterOptions::default()
     }
 }
@@ -260,7 +268,7 @@ fn build_popular_options(upload_limit: u64) -> ClusterOptions {
 #[test]
 fn new_reading_of_a_popular_station_reaches_its_readers_through_relays() {
     const VALUE_BYTES: usize = 30_000;
-    run_script(build_popular_options(300_000), async |cluster| {
+    run_script(build_popular_options(100_000), async |cluster| {
         let create_put = |number: usize| Write {
             key: format!("s/{number}").into(),
             value: Some(cluster.generate_value(VALUE_BYTES)),
@@ -280,7 +288,7 @@ fn new_reading_of_a_popular_station_reaches_its_readers_through_relays() {
             };
             futures::future::join_all(readers.iter().map(count_records)).await
         };
-        // Only a busy holder refers readers. Each other station takes 6 times the bytes that make it busy.
+        // Only a busy holder refers readers. Each other station takes 18 times the bytes that make it busy.
         for other_key in other_keys {
             scan_station(earlier, other_key).await;
             scan_station(earlier, "s/").await;
@@ -298,6 +306,34 @@ fn new_reading_of_a_popular_station_reaches_its_readers_through_relays() {
         let gone = earlier.iter().chain(&later[1..]);
         gone.for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
         assert_eq!(scan_station(&later[..1], "s/").await, [6]);
+    });
+}
+
+#[test]
+fn sudden_crowd_is_served_by_readers_that_have_not_finished_and_survives_their_crash() {
+    const VALUE_BYTES: usize = 100_000;
+    const READER_COUNT: usize = 70;
+    run_script(build_popular_options(2_500_000), async |cluster| {
+        let create_put = |number: usize| Write {
+            key: format!("s/{number:02}").into(),
+            value: Some(cluster.generate_value(VALUE_BYTES)),
+        };
+        let puts = (0..20).map(create_put).collect();
+        let readers = start_popular_station(cluster, puts, READER_COUNT + 4).await;
+        let (crowd, late_readers) = readers.split_at(READER_COUNT);
+        let scan_station = async |(index, reader): (usize, &usize)| {
+            cluster.sleep(Duration::from_millis(5) * index as u32).await;
+            assert_eq!(scan_all(cluster, *reader).await.len(), 20);
+        };
+        // Every reader arrives before the first has finished.
+        let reply_bytes = count_reply_bytes(cluster, (0..14).collect());
+        futures::future::join_all(crowd.iter().enumerate().map(scan_station)).await;
+        let (sent_bytes, read_bytes) = (*reply_bytes.lock(), READER_COUNT * 20 * VALUE_BYTES);
+        assert!(sent_bytes < read_bytes * 4 / 5, "the holders sent {sent_bytes} of {read_bytes} B");
+
+        // The holders still name the forwarders.
+        crowd.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+        futures::future::join_all(late_readers.iter().enumerate().map(scan_station)).await;
     });
 }
 

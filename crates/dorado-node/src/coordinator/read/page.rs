@@ -141,11 +141,19 @@ impl Coordinator {
             operation,
         )
         .await;
-        let QuorumAnswers { answers, quorum, requests_caching, asked, referrals, holders, .. } =
-            result.map_err(|answers| {
-                *partial = partial.take().or_else(|| PartialResults::from_answers(answers, &query));
-                Superseded
-            })?;
+        let QuorumAnswers {
+            answers,
+            quorum,
+            requests_caching,
+            requests_confirmation,
+            asked,
+            mut referrals,
+            holders,
+            ..
+        } = result.map_err(|answers| {
+            *partial = partial.take().or_else(|| PartialResults::from_answers(answers, &query));
+            Superseded
+        })?;
         self.read_statistics.record_quorum_time(self.runtime.now() - start);
         self.source_speeds.record_reports(descriptor, &holders, self.runtime.now());
 
@@ -193,6 +201,7 @@ impl Coordinator {
                 let ranked_slots = rank_slots(&self.ring, descriptor, exhausted, |index| {
                     index >= DATA_FRAGMENT_COUNT
                 });
+                referrals.extend(holders.list_forwarders());
                 let sources = list_sources(descriptor, ranked_slots, referrals);
                 let block_fetch = block_fetch.map(|block_fetch| (block_fetch, request_guard));
                 page.fetch_values(&self.ring, &sources, block_fetch, operation).await;
@@ -233,7 +242,7 @@ impl Coordinator {
                 page.complete_segments(&segments);
             }
             self.cache.lock().insert_page(query.direction, &page, segments);
-            if requests_caching {
+            if requests_confirmation {
                 self.confirm_caching(
                     descriptor,
                     asked,
