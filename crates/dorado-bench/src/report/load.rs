@@ -1,7 +1,7 @@
 //! The figures of the main job's load, on one machine or many, and the conditions under which they
 //! count. Latencies count from the scheduled time.
 
-use std::{cmp::Reverse, fmt};
+use std::{cmp::Reverse, fmt, time::Duration};
 
 use serde::Serialize;
 
@@ -21,6 +21,8 @@ use crate::{
 
 /// The share of writes that must be acknowledged outside a storm.
 const MIN_ACKNOWLEDGED_RATE: f64 = 0.999;
+/// The start of the load, in which a crowd has few earlier readers.
+const START_PERIOD: Duration = Duration::from_secs(10);
 
 /// A request and its outcome, which is `None` for a cold scan that was left out.
 pub type Exchange<'a> = (&'a Request, &'a Option<Completion>);
@@ -106,6 +108,8 @@ pub struct LoadReport {
     pub uncached_scans: Percentiles,
     /// The scans of [`Route::Cold`].
     pub cold_scans: Percentiles,
+    /// The scans that were scheduled in the first 10 s of the load.
+    pub early_scans: Percentiles,
     /// The scans of the station that had the most.
     pub most_popular_scans: Percentiles,
     /// Those of the two middle quarters of the stations. One station has too few for a p99.
@@ -199,7 +203,7 @@ impl LoadReport {
             };
             let sent = if request.kind == RequestKind::Write { &mut writes } else { &mut scans };
             sent.0.push((request, completion));
-            generator_lag.record(Some(std::time::Duration::from_micros(completion.lag_us.into())));
+            generator_lag.record(Some(Duration::from_micros(completion.lag_us.into())));
             let mut sent_at = request.time;
             for attempt in [Some(completion.first), completion.retry].into_iter().flatten() {
                 let replied_at = request.time + attempt.get_elapsed();
@@ -220,6 +224,7 @@ impl LoadReport {
             warm_scans: scans.measure_route(Route::Warm),
             uncached_scans: scans.measure_route(Route::Uncached),
             cold_scans: scans.measure_route(Route::Cold),
+            early_scans: scans.measure_first_attempts(|scan, _| scan.time < START_PERIOD),
             most_popular_scans: measure_ranks(0..1),
             median_station_scans: measure_ranks(station_count / 4..station_count * 3 / 4),
             generator_lag: generator_lag.compute_percentiles(),
@@ -250,6 +255,7 @@ impl fmt::Display for LoadReport {
             ("  warm", &self.warm_scans),
             ("  no descriptor", &self.uncached_scans),
             ("  cold", &self.cold_scans),
+            ("  first 10 s", &self.early_scans),
             ("  most popular station", &self.most_popular_scans),
             ("  median stations", &self.median_station_scans),
             ("scan, with retry", &scans.with_retry),
