@@ -2,8 +2,8 @@
 
 use crate::fixture::*;
 
-/// With this seed, the scan takes 16.3 s, which exceeds its limit.
-const SLOW_SCAN_SEED: u64 = 52;
+/// With this seed, the scan takes 17.9 s, which exceeds its limit.
+const SLOW_SCAN_SEED: u64 = 14;
 
 #[test]
 fn scan_does_not_wait_for_each_damaged_range_in_turn() {
