@@ -303,6 +303,7 @@ impl Coordinator {
         let avoids_parity = !(query.reads_values && is_scan && is_parity_cheap);
         // Blocks of small values cost a round trip and work for each row, to save little time on links.
         let slow_slots = (self.read_statistics.find_small_fragment_bytes())
+            .or_else(|| self.estimate_first_fragment_bytes())
             .filter(|_| is_scan)
             .map(|byte_count| {
                 self.source_speeds.find_slow_slots(&self.ring, descriptor, byte_count)
@@ -329,6 +330,15 @@ impl Coordinator {
             own_page: None,
             cached: uses_caches.then(|| self.cache.lock().list_content(query)),
         }
+    }
+
+    /// Returns the fragment bytes of a full page, if this peer does not know the size of its values yet,
+    /// and its links are so fast that blocks would only add work.
+    fn estimate_first_fragment_bytes(&self) -> Option<usize> {
+        (self.read_statistics.lacks_page_samples()
+            && self.config.download_bytes_per_second.is_none()
+            && self.ring.avoids_dials())
+        .then_some(PAGE_BYTES / DATA_FRAGMENT_COUNT)
     }
 
     /// Completes the records whose verified values this peer already has.

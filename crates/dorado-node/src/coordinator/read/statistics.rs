@@ -110,6 +110,11 @@ impl ReadStatistics {
             && self.page_bytes.get_mean() / record_count <= MAX_COLUMN_VALUE_BYTES
     }
 
+    /// Returns true until a scan has read a page with records.
+    pub(super) fn lacks_page_samples(&self) -> bool {
+        self.page_bytes.get_mean() == 0
+    }
+
     /// Returns the mean fragment bytes of one holder in a recent page, if those had small values.
     pub(super) fn find_small_fragment_bytes(&self) -> Option<usize> {
         self.has_small_values()
