@@ -93,6 +93,8 @@ pub struct RequestReport {
     pub with_retry: Percentiles,
     /// As `with_retry`, for the requests that were scheduled outside the storm.
     pub outside_storm: Percentiles,
+    /// The requests that succeeded in either attempt before the last one was due, per second.
+    pub goodput_per_s: f64,
 }
 
 /// The figures of the requests of one period. The classes of scans count first attempts.
@@ -116,6 +118,8 @@ pub struct LoadReport {
     pub median_station_scans: Percentiles,
     /// The time from a request's scheduled time to its start. It is part of every latency.
     pub generator_lag: Percentiles,
+    /// The time to the error of each first attempt that failed, of writes and scans.
+    pub time_to_error: Percentiles,
     /// Of the complete first attempts of scans.
     pub breakdown: Option<Breakdown>,
     /// Of those that were cold.
@@ -157,7 +161,13 @@ impl Sent<'_> {
             let latencies = selected.map(|(_, completion)| completion.get_latency());
             latencies.collect::<Latencies>().compute_percentiles()
         };
+        let times = self.0.iter().map(|(request, _)| request.time);
+        let (start, end) = times.clone().min().zip(times.max()).unwrap_or_default();
+        let timely_successes = self.0.iter().filter(|(request, completion)| {
+            completion.get_latency().is_some_and(|latency| request.time + latency <= end)
+        });
         RequestReport {
+            goodput_per_s: timely_successes.count() as f64 / (end - start).as_secs_f64(),
             first_attempt: self.measure_first_attempts(|_, _| true),
             with_retry: measure_with_retry(true),
             outside_storm: measure_with_retry(false),
@@ -194,6 +204,7 @@ impl LoadReport {
         let mut writes = Sent(Vec::new());
         let mut scans = Sent(Vec::new());
         let mut generator_lag = Latencies::default();
+        let mut time_to_error = Latencies::default();
         let mut availability = AvailabilityLog::default();
         let mut skipped_scan_count = 0;
         for (request, completion) in exchanges {
@@ -204,6 +215,9 @@ impl LoadReport {
             let sent = if request.kind == RequestKind::Write { &mut writes } else { &mut scans };
             sent.0.push((request, completion));
             generator_lag.record(Some(Duration::from_micros(completion.lag_us.into())));
+            if !completion.first.is_success {
+                time_to_error.record(Some(completion.first.get_elapsed()));
+            }
             let mut sent_at = request.time;
             for attempt in [Some(completion.first), completion.retry].into_iter().flatten() {
                 let replied_at = request.time + attempt.get_elapsed();
@@ -228,6 +242,7 @@ impl LoadReport {
             most_popular_scans: measure_ranks(0..1),
             median_station_scans: measure_ranks(station_count / 4..station_count * 3 / 4),
             generator_lag: generator_lag.compute_percentiles(),
+            time_to_error: time_to_error.compute_percentiles(),
             breakdown: scans.compute_breakdown(|_| true),
             cold_breakdown: scans.compute_breakdown(|route| route == Route::Cold),
             mean_scan_length: record_count / scans.list_successes().count() as f64,
@@ -266,6 +281,7 @@ impl fmt::Display for LoadReport {
             rows.push(("scan, outside the storm", &scans.outside_storm));
             rows.push(("write, outside the storm", &writes.outside_storm));
         }
+        rows.push(("time to an error", &self.time_to_error));
         rows.push(("generator lag", &self.generator_lag));
         write_percentile_table(output, &rows)?;
         write_breakdown_table(output, &[("all", self.breakdown), ("cold", self.cold_breakdown)])?;
@@ -278,6 +294,8 @@ impl fmt::Display for LoadReport {
         if self.skipped_scan_count > 0 {
             write!(output, ", {} left out because no reader was ready", self.skipped_scan_count)?;
         }
+        let (write_rate, scan_rate) = (writes.goodput_per_s, scans.goodput_per_s);
+        write!(output, "\ngoodput:    {write_rate:.1} writes/s, {scan_rate:.1} scans/s")?;
         write!(output, "\n{}", self.availability)
     }
 }
@@ -336,6 +354,11 @@ mod tests {
             report.scans.with_retry.count
         );
         assert_eq!(report.scans.with_retry.max_ms, 3.0);
+        assert_eq!(report.time_to_error.max_ms, 1.0);
+        assert!(
+            report.writes.goodput_per_s
+                < report.writes.with_retry.count as f64 / plan.get_duration().as_secs_f64()
+        );
         assert!(report.most_popular_scans.count > report.scans.with_retry.count / 5);
         assert_eq!(report.availability.outages.len(), 1);
 
