@@ -14,7 +14,7 @@ use crate::{Instant, Runtime};
 pub struct TokioRuntime {
     handle: tokio::runtime::Handle,
     origin: tokio::time::Instant,
-    /// Linux's scheduler statistics of the creating thread, which runs the tasks of a single-threaded runtime.
+    /// Linux's scheduler statistics of one thread.
     statistics_file: Option<File>,
 }
 
@@ -22,8 +22,13 @@ impl TokioRuntime {
     /// Wraps the Tokio runtime of the calling task.
     pub fn from_current() -> TokioRuntime {
         let handle = tokio::runtime::Handle::current();
-        let statistics_file = File::open("/proc/thread-self/schedstat").ok();
-        TokioRuntime { handle, origin: tokio::time::Instant::now(), statistics_file }
+        TokioRuntime { handle, origin: tokio::time::Instant::now(), statistics_file: None }
+    }
+
+    /// Makes [`Runtime::read_cpu_times`] return those of the calling thread, which runs the tasks of a
+    /// single-threaded runtime.
+    pub fn with_cpu_times(self) -> TokioRuntime {
+        TokioRuntime { statistics_file: File::open("/proc/thread-self/schedstat").ok(), ..self }
     }
 }
 
@@ -62,5 +67,24 @@ impl Runtime for TokioRuntime {
 
     fn generate_u64(&self) -> u64 {
         rand::random()
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn run_time_of_a_busy_thread_grows() {
+        let executor = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let _context = executor.enter();
+        let runtime = TokioRuntime::from_current().with_cpu_times();
+        // A kernel without `CONFIG_SCHED_INFO` has no such file.
+        if runtime.statistics_file.is_some() {
+            let (first_run_time, _) = runtime.read_cpu_times().unwrap();
+            while runtime.read_cpu_times().unwrap().0 == first_run_time {
+                assert!(runtime.now() < Duration::from_secs(60), "the run time is constant");
+            }
+        }
     }
 }

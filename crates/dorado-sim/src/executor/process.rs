@@ -89,6 +89,8 @@ struct State {
     is_running_deferred_job: bool,
     /// The tasks that wait for a slow CPU. An event is scheduled for the first.
     run_queue: VecDeque<Arc<Task>>,
+    /// The period of its own clock in which the process reports that it mostly waits for a CPU.
+    contention_period: std::ops::Range<Instant>,
 }
 
 pub(super) struct Task {
@@ -168,6 +170,7 @@ impl Process {
                 slowness: Slowness::default(),
                 is_running_deferred_job: false,
                 run_queue: VecDeque::new(),
+                contention_period: Default::default(),
             }),
         }))
     }
@@ -227,6 +230,12 @@ impl Process {
     /// Sets the speed of the disk and of the CPU from now on.
     pub fn set_slowness(&self, slowness: Slowness) {
         self.0.state.lock().slowness = slowness;
+    }
+
+    /// Makes [`Runtime::read_cpu_times`] show a saturated machine for `duration`. No task is delayed.
+    pub fn report_cpu_contention(&self, duration: Duration) {
+        let now = self.now();
+        self.0.state.lock().contention_period = now..now + duration;
     }
 
     /// Returns how long a task that becomes ready now waits for the CPU.
@@ -307,6 +316,12 @@ impl Runtime for Process {
                 )
             }
         }
+    }
+
+    fn read_cpu_times(&self) -> Option<(Duration, Duration)> {
+        let period = self.0.state.lock().contention_period.clone();
+        let duration = self.now().min(period.end).saturating_sub(period.start);
+        Some((duration / 32, duration - duration / 32))
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {

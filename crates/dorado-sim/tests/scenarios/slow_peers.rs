@@ -233,3 +233,48 @@ fn killed_holder_is_replaced_although_the_cpus_are_starved() {
         set_poll_duration(cluster, 0);
     });
 }
+
+#[test]
+fn coordinator_on_a_saturated_machine_refuses_without_calls_while_repair_continues() {
+    run_on_range(18, async |cluster, holders, outsiders| {
+        let peer = outsiders[0];
+        let version = put_value(cluster, peer, KEY).await;
+        let duration = 40 * FAILURE_TIMEOUT;
+        for process in list_peers(cluster).into_iter().filter_map(|p| cluster.get_process(p)) {
+            process.report_cpu_contention(duration);
+        }
+        // The contention alone refuses no request.
+        for _ in 0..3 {
+            cluster.sleep(Duration::from_secs(1)).await;
+            assert_eq!(get_version(cluster, peer).await, Ok(Some(version)));
+        }
+
+        let is_store = |request: &RangeRequest| matches!(request, RangeRequest::StoreFragments(_));
+        let fault = block_requests(cluster, move |_, request| is_store(request));
+        let slow_put = cluster.write(peer, build_put(cluster, "slow"));
+        let later_get = async {
+            cluster.sleep(Duration::from_millis(1200)).await;
+            get_version(cluster, peer).await
+        };
+        let (_, result) = futures::future::join(slow_put, later_get).await;
+        let is_refusal = |error: Option<ClientError>| {
+            matches!(error, Some(ClientError::Request(RequestError::Overloaded(reason)))
+                if reason.contains("waits for a CPU"))
+        };
+        assert!(is_refusal(result.err()));
+        cluster.get_network().remove_fault(fault);
+
+        let stores = record_requests(cluster, move |message, request| {
+            matches!(request, Request::Range(_, request) if message.source == peer && is_store(&request))
+                .then_some(())
+        });
+        assert!(is_refusal(cluster.write(peer, build_put(cluster, KEY)).await.err()));
+        assert!(stores.lock().is_empty());
+        cluster.crash_peer(holders[13], CrashKind::Kill);
+        let is_replaced = || !cluster.list_holders(KEY.as_bytes()).contains(&holders[13]);
+        assert!(cluster.wait_until(duration / 2, is_replaced).await);
+
+        cluster.sleep(duration).await;
+        assert_eq!(get_version(cluster, peer).await, Ok(Some(version)));
+    });
+}

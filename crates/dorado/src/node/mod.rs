@@ -243,7 +243,7 @@ async fn start_peer(
         None
     });
     let environment = Environment {
-        runtime: Arc::new(TokioRuntime::from_current()),
+        runtime: Arc::new(TokioRuntime::from_current().with_cpu_times()),
         transport,
         file_system,
         position_record: position_file.map(|file| Arc::new(file) as _),
