@@ -28,6 +28,8 @@ const WINDOW_BYTES: usize = 128 << 10;
 const PRIOR_BYTES: f64 = BLOCK_BYTES as f64;
 /// A request is hedged if its expected remaining time is this multiple of another source's.
 const HEDGE_FACTOR: f64 = 1.5;
+/// A source is late after this time without a response, even if a dial or its estimated latency explains that.
+const MAX_SILENCE_S: f64 = 0.3;
 /// The sources that must have finished before any other counts as slow.
 const MIN_FINISHED_SOURCE_COUNT: usize = 3;
 /// The fraction of the required bytes that hedges may add before a timeout.
@@ -155,6 +157,14 @@ impl SourceState {
         self.last_response_s.max(request.start_s + latency.as_secs_f64())
     }
 
+    /// Returns how long the source has owed a response and sent none. For a hedge, it is expected to take
+    /// as long again, whatever its estimated speed.
+    fn measure_silence_s(&self, now_s: f64) -> f64 {
+        self.requests
+            .first()
+            .map_or(0.0, |request| now_s - request.start_s.max(self.last_response_s))
+    }
+
     /// Returns the inverse rate, as if `byte_count` further bytes had taken `duration_s`.
     fn estimate_seconds_per_byte(&self, byte_count: usize, duration_s: f64) -> f64 {
         let prior_s = PRIOR_BYTES / self.source.speed.bytes_per_second;
@@ -271,13 +281,18 @@ impl BlockSchedule {
         for (source_index, state) in self.sources.iter().enumerate() {
             let (queue, completions_s) = state.predict_queue(now_s);
             queues.push(queue);
+            let silence_end_s = now_s + state.measure_silence_s(now_s);
             for (index, request) in state.requests.iter().enumerate() {
                 let slot_index = state.source.slot_index;
                 if !request.is_hedged
                     && self.blocks[request.block_index].useful_slots.contains(slot_index)
                 {
                     awaited_slots[request.block_index].insert(slot_index);
-                    completions.push((completions_s[index], source_index, index));
+                    completions.push((
+                        completions_s[index].max(silence_end_s),
+                        source_index,
+                        index,
+                    ));
                 }
             }
         }
@@ -556,7 +571,8 @@ impl BlockSchedule {
         let (slot_index, block_index) =
             (state.source.slot_index, state.requests[index].block_index);
         let byte_count = self.blocks[block_index].byte_count;
-        let is_late = state.get_transfer_start_s(&state.requests[0]) < plan.now_s;
+        let is_late = state.get_transfer_start_s(&state.requests[0]) < plan.now_s
+            || state.measure_silence_s(plan.now_s) > MAX_SILENCE_S;
         if !is_late || byte_count > self.extra_bytes {
             return None;
         }

@@ -10,7 +10,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 /// The queue that the outstanding responses may form in the router.
-pub const QUEUE_DELAY: Duration = Duration::from_millis(45);
+pub const QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// Requests that are sent together ask for at most this much time of the link, as their responses
 /// arrive together.
 const MAX_BURST: Duration = Duration::from_millis(60);

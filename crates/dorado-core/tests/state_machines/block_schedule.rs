@@ -155,6 +155,44 @@ fn lost_response_does_not_delay_a_page_on_a_slow_downlink() {
 }
 
 #[test]
+fn silent_source_is_hedged_once_it_has_taken_much_longer_than_another_would() {
+    let create_source = |slot_index| BlockSource {
+        slot_index,
+        speed: SourceSpeed {
+            latency: LATENCY * if slot_index < 9 { 1 } else { 6 },
+            bytes_per_second: FAST_RATE,
+        },
+        is_unlikely: vec![false],
+    };
+    let create_demand = |lacking_count| BlockDemand {
+        lacking_count,
+        useful_slots: SlotSet::from_predicate(|index| index >= 10 - lacking_count),
+        byte_count: BLOCK_BYTES,
+    };
+    let mut sources = Vec::from_iter((0..11).map(create_source));
+    sources[9].speed.latency -= LATENCY;
+    let mut schedule = BlockSchedule::new(vec![create_demand(10)], sources);
+    let create_request = |source_index| BlockRequest { source_index, block_index: 0 };
+    schedule.poll_requests(Duration::ZERO, SLOW_DOWNLINK, |_| true);
+    for index in 0..9 {
+        schedule.handle_response(
+            create_request(index),
+            BLOCK_BYTES,
+            create_demand(9 - index),
+            LATENCY,
+        );
+    }
+    for (now_ms, expected_count) in [(600, 0), (800, 1)] {
+        let mut hedge_count = 0;
+        schedule.poll_requests(Duration::from_millis(now_ms), SLOW_DOWNLINK, |offer| {
+            hedge_count += usize::from(offer.kind == RequestKind::Hedge);
+            true
+        });
+        assert_eq!(hedge_count, expected_count, "at {now_ms} ms");
+    }
+}
+
+#[test]
 fn downlink_is_busy_only_near_its_highest_rate() {
     let (mut meter, mut received_bytes) = (DownlinkMeter::default(), 0);
     let mut times = (0..).step_by(25).map(Duration::from_millis);

@@ -106,11 +106,13 @@ fn track_call<'a>(
 
 impl BlockFetch<'_> {
     /// Adds fragments to `sets`, which are in visiting order, until each has 10 or no source is left.
-    /// `request_guard` is held until the first part of them has arrived.
+    /// `request_guard` is held until the first part of them has arrived. `handle_block` is called with the
+    /// index of the first set and the sets of each block that a response completes.
     pub async fn fetch_blocks(
         mut self,
         sets: &mut [FragmentSet],
         request_guard: Option<PendingGuard<'_>>,
+        mut handle_block: impl FnMut(usize, &[FragmentSet]),
     ) {
         let BlockFetch { ring, window, operation, .. } = self;
         operation.set_blocking_reason(BlockingReason::Fragments);
@@ -153,7 +155,8 @@ impl BlockFetch<'_> {
         }
         let mut chunk_count = operation.progress.get_chunk_count();
         let start = ring.runtime.now();
-        let (mut progress_time, mut timeout_time) = (start, start + hedge_delay);
+        let (mut poll_time, mut progress_time, mut timeout_time) =
+            (start, start, start + hedge_delay);
         let quorum_time = self.holders.get_slowest_latency();
         tracing::trace!(?start, ?quorum_time, row_count = sets.len(), "fetching blocks");
         let are_uplinks_busy = self.speeds.are_uplinks_busy(self.descriptor, start)
@@ -168,11 +171,15 @@ impl BlockFetch<'_> {
         loop {
             let (link, is_downlink_busy) = self.speeds.measure_downlink(ring);
             let link = link.filter(|_| !is_later_page);
+            let now = ring.runtime.now();
+            // After a stall of this process, the responses that seem late wait in its sockets.
+            let has_stalled = now > std::mem::replace(&mut poll_time, now) + 2 * POLL_INTERVAL;
             let links = LinkConditions {
                 downlink_bytes_per_second: link.map_or(f64::INFINITY, |link| link.bytes_per_second),
-                is_congested: are_uplinks_busy || is_downlink_busy && !window.has_short_queue(),
+                is_congested: are_uplinks_busy
+                    || has_stalled
+                    || is_downlink_busy && !window.has_short_queue(),
             };
-            let now = ring.runtime.now();
             let is_starved = now >= progress_time + MAX_ROOM_WAIT.min(hedge_delay / 2);
             let is_blocked = schedule.poll_requests(now, links, |offer| {
                 let RequestOffer { request, byte_count, latency, kind } = offer;
@@ -233,7 +240,11 @@ impl BlockFetch<'_> {
                     }
                     tracing::trace!(?start, ?request, byte_count, "received a block");
                     insert_fragments(sets, &set_indexes, fetched);
-                    let demand = measure_demand(&sets[blocks[request.block_index].clone()]);
+                    let block = blocks[request.block_index].clone();
+                    let demand = measure_demand(&sets[block.clone()]);
+                    if demand.lacking_count == 0 {
+                        handle_block(block.start, &sets[block]);
+                    }
                     let cancelled = schedule.handle_response(request, byte_count, demand, now);
                     let has_ended = |other: &_| *other == request || cancelled.contains(other);
                     let ended = outstanding.extract_if(.., |(other, _)| has_ended(other));

@@ -54,6 +54,18 @@ fn are_decoded_together(first: &FragmentSet, second: &FragmentSet) -> bool {
             .eq(second.fragments.iter().map(Option::is_some))
 }
 
+/// Returns the concatenated and verified values of `entries`, whose `sets` are decoded together.
+fn decode_run(decoder: &mut Decoder, entries: &[Entry], sets: &[FragmentSet]) -> Option<Bytes> {
+    match sets {
+        [] => None,
+        [set] => {
+            let mut value = Vec::new();
+            decoder.decode_value(&entries[0], &set.get_slices(), &mut value).then(|| value.into())
+        }
+        _ => decode_rows(decoder, entries.iter().zip(sets.iter().map(FragmentSet::get_slices))),
+    }
+}
+
 fn remove_marked<T>(items: &mut Vec<T>, is_marked: &[bool]) {
     let mut marks = is_marked.iter();
     items.retain(|_| marks.next() == Some(&false));
@@ -132,28 +144,34 @@ impl DecodedPage {
         let mut record_indexes: Vec<_> = rows.iter().map(|row| row.record_index).collect();
         let (mut entries, mut sets): (Vec<_>, Vec<_>) =
             rows.into_iter().map(|row| (row.entry, row.fragments)).unzip();
+        let (mut decoder, mut is_decoded) = (Decoder::default(), vec![false; sets.len()]);
+        let mut decode_sets = |mut start: usize, sets: &[FragmentSet]| {
+            for run in sets.chunk_by(are_decoded_together) {
+                let rows = start..start + run.len();
+                start = rows.end;
+                let skipped_count = is_decoded[rows.clone()].iter().take_while(|x| **x).count();
+                let (rows, run) = (rows.start + skipped_count..rows.end, &run[skipped_count..]);
+                let Some(mut values) = decode_run(&mut decoder, &entries[rows.clone()], run) else {
+                    continue;
+                };
+                for row in rows {
+                    is_decoded[row] = true;
+                    self.records[record_indexes[row]].value =
+                        values.split_to(entries[row].get_value_bytes());
+                }
+            }
+        };
         match block_fetch {
-            Some((block_fetch, guard)) => block_fetch.fetch_blocks(&mut sets, guard).await,
+            // The blocks complete in order, so all but the last are decoded while others arrive.
+            Some((block_fetch, guard)) => {
+                block_fetch.fetch_blocks(&mut sets, guard, &mut decode_sets).await
+            }
             None => {
                 fetch_fragments(ring, &mut sets, sources, FragmentSet::count_lacking, operation)
                     .await;
             }
         }
-        let mut is_decoded = Vec::with_capacity(sets.len());
-        let mut decoder = Decoder::default();
-        for run in sets.chunk_by(are_decoded_together) {
-            let rows = is_decoded.len()..is_decoded.len() + run.len();
-            let fragments = run.iter().map(FragmentSet::get_slices);
-            let values = (run.len() > 1)
-                .then(|| decode_rows(&mut decoder, entries[rows.clone()].iter().zip(fragments)))
-                .flatten();
-            is_decoded.resize(rows.end, values.is_some());
-            let Some(mut values) = values else { continue };
-            for row in rows {
-                self.records[record_indexes[row]].value =
-                    values.split_to(entries[row].get_value_bytes());
-            }
-        }
+        decode_sets(0, &sets);
         remove_marked(&mut record_indexes, &is_decoded);
         remove_marked(&mut entries, &is_decoded);
         remove_marked(&mut sets, &is_decoded);
