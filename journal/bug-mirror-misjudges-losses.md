@@ -19,7 +19,10 @@ chunk knew every loss of that key. Known losses have their bounds, and an incomp
 a chunk, and does not depend on why else a row is kept. An unreadable expiry time makes the run incomplete.
 
 A peer dates a closure or an acceptance after every record of its ranges. A forced initialization starts a generation from the clock, and the mirror
-protects all rows if no range has the generation that it remembers.
+protects all rows if no range has any of the generations that it remembers.
+
+At first it remembered only the lowest. An independent tester (a model) then lost the last range of that generation, and the mirror refused 20 real deletes
+in another range. `loss_of_the_last_range_of_a_generation_is_no_initialization` checks the comparison of sets, but no test of the project has two such losses.
 
 | Other ways to recognize a new initialization | Why not |
 | --- | --- |

@@ -38,25 +38,25 @@ pub async fn read_digest(
     client.retry_read(|client| async move { client.read_digest(start, end).await }).await
 }
 
-/// Returns `expected` if some range has that generation, and otherwise the lowest one. Fails with the
+/// Returns the generations of the first pages of ranges, up to one that has any of `expected`. Fails with the
 /// intervals without a descriptor if no range is found.
-pub async fn find_generation(
+pub async fn list_generations(
     client: &RetryingClient,
-    expected: u32,
-) -> Result<Result<u32, Vec<MissingInterval>>, ClientError> {
+    expected: &BTreeSet<u32>,
+) -> Result<Result<BTreeSet<u32>, Vec<MissingInterval>>, ClientError> {
     let (mut generations, mut gaps) = (BTreeSet::new(), Vec::new());
     let mut next_key = Some(String::new());
     while let Some(start) = next_key.as_deref() {
         let list_ranges = |client: Client| async move { client.list_ranges(start, None).await };
         let page = client.retry_read(list_ranges).await?;
         generations.extend(page.ranges.iter().map(|range| range.generation));
-        if generations.contains(&expected) {
-            return Ok(Ok(expected));
+        if !generations.is_disjoint(expected) {
+            break;
         }
         gaps.extend(page.unknown);
         next_key = page.next_key;
     }
-    Ok(generations.first().copied().ok_or(gaps))
+    Ok(if generations.is_empty() { Err(gaps) } else { Ok(generations) })
 }
 
 /// Returns the chunks of `intervals` in key order. Fails if a peer of another `network` answers.

@@ -10,7 +10,7 @@ mod files;
 mod pending_hashes;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::PathBuf,
     pin::pin,
     process::ExitCode,
@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use self::{
     chunk::{Chunks, RowCounts},
-    fetch::{FetchedChunk, fetch_chunks, find_generation, read_digest},
+    fetch::{FetchedChunk, fetch_chunks, list_generations, read_digest},
     files::MirrorFiles,
 };
 use super::{
@@ -62,12 +62,28 @@ struct State {
     version: u32,
     /// The public root key of the network of the last run.
     network: String,
-    /// The generation of one of its ranges. A network that was initialized again has none with it.
     #[serde(default)]
-    generation: u32,
+    generations: KnownGenerations,
     /// The hash of each file, by the prefix of its keys.
     file_hashes: BTreeMap<String, String>,
     chunks: Chunks,
+}
+
+/// The generations of the first ranges at the last run. A loss replaces only those of its own ranges.
+#[derive(Serialize, Deserialize)]
+struct KnownGenerations(BTreeSet<u32>);
+
+impl Default for KnownGenerations {
+    fn default() -> Self {
+        KnownGenerations(BTreeSet::from([0]))
+    }
+}
+
+impl KnownGenerations {
+    /// Returns true if `found` has no known generation, as in a network that was initialized again.
+    fn replace_generations(&mut self, found: BTreeSet<u32>) -> bool {
+        std::mem::replace(&mut self.0, found).is_disjoint(&self.0)
+    }
 }
 
 #[derive(Default, Serialize)]
@@ -127,7 +143,7 @@ impl Mirror {
         let mut state = read_json_if_present(&state_path)?.unwrap_or_else(|| State {
             version: STATE_VERSION,
             network: String::new(),
-            generation: 0,
+            generations: KnownGenerations::default(),
             file_hashes: BTreeMap::new(),
             chunks: Chunks::default(),
         });
@@ -161,15 +177,15 @@ impl Mirror {
     }
 
     async fn update(&mut self, client: &RetryingClient, network: &str) -> anyhow::Result<()> {
-        let generation = match find_generation(client, self.state.generation).await? {
-            Ok(generation) => generation,
+        let generations = match list_generations(client, &self.state.generations.0).await? {
+            Ok(generations) => generations,
             Err(gaps) => {
                 report_missing_intervals("mirror", &gaps);
                 self.report.complete = false;
                 return Ok(());
             }
         };
-        if std::mem::replace(&mut self.state.generation, generation) != generation {
+        if self.state.generations.replace_generations(generations) {
             self.state.chunks.protect_all();
         }
         let comparisons: Vec<_> = stream::iter(self.state.chunks.list_digests())
@@ -226,5 +242,18 @@ impl Mirror {
         self.state.file_hashes = self.files.flush()?;
         replace_file(&self.state_path, &serde_json::to_vec(&self.state)?)?;
         self.files.pending_hashes.clear().context("cannot truncate mirror.pending")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn loss_of_the_last_range_of_a_generation_is_no_initialization() {
+        let mut known = KnownGenerations::default();
+        let runs: [&[u32]; 4] = [&[0, 5], &[5, 7], &[7], &[9]];
+        let results = runs.map(|found| known.replace_generations(found.iter().copied().collect()));
+        assert_eq!(results, [false, false, false, true]);
     }
 }
