@@ -15,7 +15,8 @@ The model check missed them: it has all holders or none, loses no record, and de
 **Cost.** An imported value stays although fewer than 10 fragments of a newer write have returned. So does an accepted value whose own archives are offline,
 until the newer write is confirmed. The model check states both exceptions.
 
-**Open.** A full peer still stores the span without a row. Archives of d77054e3 come with no record of purges, so accepting them can revive keys.
+**Fixed later.** [Records without rows](bug-archive-records-are-not-repaired.md) are repaired, which replaces the fourth fix, and the
+[purges of d77054e3](bug-upgrade-revives-purged-keys.md) are recorded.
 
 **Tests.** `outdated_holders_replace_neither_a_merged_nor_an_imported_value` and `imported_backup_yields_to_archived_writes_but_a_put_does_not`.
 The fifth has `delete_that_is_purged_after_a_forced_initialization_stays_in_effect`. The fourth has no test in the project.

@@ -49,7 +49,7 @@ The first run of the complete model did not end, and took 46 GB: spares that com
 
 ## Exceptions that the model states
 
-- Two merges overlap, and holders return and are released between the read and the write of one.
+- Two merges overlap, and holders return and are released between the read and the write of one. That was [fixed later](bug-overlapping-merges.md).
 - A superseded generation, in a partition, releases rows after a higher one has merged.
 - A backup undoes a delete whose tombstone was purged before the loss. No disk has that delete, and an absent key may never have existed.
 - After two losses, a backup stays if the second generation has released the key.

@@ -46,8 +46,18 @@ enum Rule {
     NameSupersededGenerations,
     RecordOrigins,
     MergeAfterClosure,
-    /// An assumption, which no code enforces.
-    NoReleaseDuringMerge,
+    RewriteContestedKeys,
+    ReplaceRetractionFirst,
+    SearchAfterBase,
+}
+
+/// A schedule after which an accepted value may stay, although a newer write was merged. It loses no put.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Race {
+    /// The spares become unreachable between the read and the write of a merge.
+    HideSparesDuringMerge,
+    /// A superseded generation, in a partition, releases rows once a higher one has begun to merge.
+    ReleaseInSupersededGeneration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +68,8 @@ enum Action {
     Delete,
     Import,
     Purge,
+    /// Only without [`Rule::SearchAfterBase`].
+    ReadArchivesEarly,
     PlanMerge,
     PlanAcceptance,
     FinishMerge,
@@ -80,6 +92,8 @@ struct Generation {
     is_fenced: bool,
     /// The last write of a client.
     last_write: Option<Entry>,
+    /// True once a client has replaced an entry that it could read.
+    has_overwritten: bool,
     /// The newest write of the holders that its last complete merge has found.
     newest_merged: Option<Entry>,
 }
@@ -117,6 +131,8 @@ struct State {
     archives: Vec<Archive>,
     spares: Spares,
     pending_merge: Option<PlannedWrite>,
+    /// What the next merge of that generation has found before it reads the key.
+    early_replicas: Option<(usize, Box<[ArchivedReplica]>)>,
     /// The writes of clients.
     writes: Vec<Entry>,
     /// True once the operator has accepted the spares, and once the backup is imported.
@@ -125,14 +141,32 @@ struct State {
     /// A bit for each generation that has deleted archived rows, and so has the only copy of their writes.
     releasing_generations: u8,
     late_write_count: u8,
+    /// True once a [`Race`] has happened.
+    has_excused_race: bool,
     violation: Option<&'static str>,
 }
 
+#[derive(Clone, Copy, Debug)]
 struct ArchiveModel {
     generation_count: usize,
     max_write_count: usize,
     omitted_rule: Option<Rule>,
+    /// False if the operator neither accepts nor imports older values.
+    uses_backups: bool,
+    /// False if a generation may be declared by peers that do not know of the previous one. A merge may then write an
+    /// older value, so only [`NO_LOST_WRITE`] is checked.
+    knows_generations: bool,
+    checked_race: Option<Race>,
 }
+
+const DEFAULT_MODEL: ArchiveModel = ArchiveModel {
+    generation_count: 3,
+    max_write_count: 2,
+    omitted_rule: None,
+    uses_backups: true,
+    knows_generations: true,
+    checked_race: None,
+};
 
 fn start_descriptor(index: usize) -> Descriptor {
     let contact = Contact { id: PeerId([0; 16]), address: ([0; 4], 0).into() };
@@ -151,6 +185,7 @@ fn start_generation(index: usize) -> Generation {
         has_open_loss: index > 0,
         is_fenced: false,
         last_write: None,
+        has_overwritten: false,
         newest_merged: None,
     }
 }
@@ -204,6 +239,11 @@ impl ArchiveModel {
         self.omitted_rule != Some(rule)
     }
 
+    fn record_race(&self, state: &mut State, race: Race) {
+        state.has_excused_race |=
+            state.has_accepted && self.knows_generations && self.checked_race != Some(race);
+    }
+
     fn record_origin(&self, origin: Origin) -> Origin {
         if self.has_rule(Rule::RecordOrigins) { origin } else { Origin::Client }
     }
@@ -245,7 +285,7 @@ impl ArchiveModel {
         let mut replicas = Vec::from_iter(state.list_reachable_archives().map(convert_archive));
         let (generation, entry) = (index as u32, state.generations[index].purged_tombstone);
         replicas.push(ArchivedReplica { generation, entry, ..Default::default() });
-        if self.has_rule(Rule::NameSupersededGenerations) {
+        if self.has_rule(Rule::NameSupersededGenerations) && self.knows_generations {
             replicas.push(ArchivedReplica {
                 generation: generation.saturating_sub(1),
                 ..Default::default()
@@ -260,19 +300,30 @@ impl ArchiveModel {
         index: usize,
         accepts_unconfirmed: bool,
     ) -> Option<PlannedWrite> {
-        let (replicas, descriptor) =
-            (self.list_replicas(state, index), state.get_descriptor(index));
-        let generation = &state.generations[index];
+        let replicas = self.list_replicas(state, index);
+        self.plan_write(state, index, &replicas, accepts_unconfirmed)
+    }
+
+    fn plan_write(
+        &self,
+        state: &State,
+        index: usize,
+        replicas: &[ArchivedReplica],
+        accepts_unconfirmed: bool,
+    ) -> Option<PlannedWrite> {
+        let (generation, descriptor) = (&state.generations[index], state.get_descriptor(index));
         let current = generation.entry;
         let is_visited = replicas.iter().any(|replica| replica.entry.is_some())
             || current.is_some() && self.has_rule(Rule::VisitKeysWithoutRows);
-        let key = ArchivedKey {
-            replicas: &replicas,
-            current,
-            descriptor: &descriptor,
-            accepts_unconfirmed,
-        };
+        let key = ArchivedKey { replicas, current, descriptor: &descriptor, accepts_unconfirmed };
         let (entry, origin) = match key.plan_merge(|_| true).filter(|_| is_visited)? {
+            MergeStep::Copy(entry)
+                if !generation.has_open_loss
+                    && key.has_retraction()
+                    && self.has_rule(Rule::ReplaceRetractionFirst) =>
+            {
+                (Entry::new(entry.version, None), Origin::Archive)
+            }
             MergeStep::Copy(entry) => (entry, Origin::Archive),
             MergeStep::Retract => {
                 (Entry::new(descriptor.get_retraction_version(), None), Origin::Closure)
@@ -306,19 +357,47 @@ impl ArchiveModel {
             && (is_unchanged || !self.has_rule(Rule::RequireUnchangedKey))
             && (!is_sealed || !self.has_rule(Rule::RequireOpenLoss))
         {
+            let is_changed =
+                generation.entry.is_some_and(|x| !x.is_tombstone) || !entry.is_tombstone;
             generation.entry = Some(entry);
-            state.late_write_count += u8::from(base.is_some());
+            state.late_write_count += u8::from(base.is_some() && is_changed);
+        }
+    }
+
+    fn rewrite_contested_key(&self, state: &mut State, index: usize) {
+        let (replicas, descriptor) =
+            (self.list_replicas(state, index), state.get_descriptor(index));
+        let generation = &mut state.generations[index];
+        let current = generation.entry;
+        let key = ArchivedKey {
+            replicas: &replicas,
+            current,
+            descriptor: &descriptor,
+            accepts_unconfirmed: false,
+        };
+        let Some(entry) = key.plan_rewrite().filter(|_| self.has_rule(Rule::RewriteContestedKeys))
+        else {
+            return;
+        };
+        // A copy would only get a higher counter, without end. That fails the pending write and changes nothing else.
+        if key.find_current_write().is_some_and(|x| x.get_origin() == Origin::Archive) {
+            state.pending_merge.take_if(|write| write.index == index);
+        } else {
+            let version = generation.choose_version(self.record_origin(Origin::Archive));
+            generation.entry = Some(Entry { version, ..entry });
         }
     }
 
     /// Takes the steps of `close-loss`.
     fn merge_and_close(&self, state: &mut State, index: usize) {
-        for _ in 0..2 {
+        // The last write follows the replacement of a retraction.
+        for _ in 0..3 {
             if let Some(write) = self.plan_merge(state, index, false) {
                 self.write_merged_entry(state, write);
             }
             state.generations[index].has_open_loss = false;
         }
+        self.rewrite_contested_key(state, index);
         if self.plan_merge(state, index, false).is_some() {
             state.violation = Some(NO_ENDLESS_MERGE);
         }
@@ -336,6 +415,8 @@ impl ArchiveModel {
         // So does an unconfirmed write. It also leaves an accepted value whose row is unreachable.
         let is_unordered =
             is_imported || state.has_accepted && matches!(state.spares, Spares::Hidden(_));
+        // A pending acceptance fails only if the newest write is confirmed. Otherwise the next merge replaces it.
+        let is_unordered = is_unordered || state.pending_merge.is_some_and(|x| x.base.is_some());
         let is_complete = is_complete
             && (!is_unordered || state.generations[..index].iter().all(|x| x.is_fenced));
         // No disk has a tombstone that is purged, so a backup may undo its delete.
@@ -358,6 +439,7 @@ impl ArchiveModel {
     }
 
     fn release_rows(&self, state: &mut State, index: usize) {
+        self.rewrite_contested_key(state, index);
         let (replicas, mut descriptor) =
             (self.list_replicas(state, index), state.get_descriptor(index));
         let current = state.generations[index].entry;
@@ -378,6 +460,12 @@ impl ArchiveModel {
                 key.classify_writes().iter().map(|write| (write.0, write.1.version)).collect();
         }
         redundant.retain(|(generation, _)| (*generation as usize) < index);
+        let has_later_merge = state.pending_merge.is_some_and(|write| write.index > index)
+            || (state.generations[index + 1..].iter())
+                .any(|later| later.entry.or(later.purged_tombstone).is_some());
+        if has_later_merge && !redundant.is_empty() {
+            self.record_race(state, Race::ReleaseInSupersededGeneration);
+        }
         state.releasing_generations |= u8::from(!redundant.is_empty()) << index;
         for archive in state.list_reachable_archives() {
             let generation = archive.generation;
@@ -392,8 +480,6 @@ impl ArchiveModel {
 
     fn apply_action(&self, mut state: State, action: Action, index: usize) -> Option<State> {
         let is_superseded = index + 1 < state.generations.len();
-        let has_later_entry =
-            state.generations[index + 1..].iter().any(|later| later.entry.is_some());
         let may_start_generation = !is_superseded && index + 1 < self.generation_count;
         let generation = &mut state.generations[index];
         match (action, state.spares) {
@@ -419,14 +505,14 @@ impl ArchiveModel {
             {
                 state.spares = Spares::Exposed(archive);
             }
-            // A merge that overlaps another one is assumed to have found no archive that the other misses.
-            (Action::HideSpares, Spares::Exposed(archive)) if state.pending_merge.is_none() => {
+            (Action::HideSpares, Spares::Exposed(archive)) => {
+                if state.pending_merge.is_some() {
+                    self.record_race(&mut state, Race::HideSparesDuringMerge);
+                }
                 state.spares = Spares::Hidden(archive);
             }
             (Action::FinishMerge, _) => {
                 let write = state.pending_merge.take().filter(|write| write.index == index)?;
-                // Whichever merge ends last must run again.
-                generation.newest_merged.take_if(|_| write.base.is_some());
                 self.write_merged_entry(&mut state, write);
             }
             _ if generation.is_fenced => return None,
@@ -434,6 +520,7 @@ impl ArchiveModel {
                 let value = [state.writes.len() as u8];
                 let value = matches!(action, Action::Put).then_some(&value[..]);
                 let entry = Entry::new(generation.choose_version(Origin::Client), value);
+                generation.has_overwritten |= !self.uses_backups && generation.entry.is_some();
                 (generation.entry, generation.last_write) = (Some(entry), Some(entry));
                 state.writes.push(entry);
             }
@@ -447,8 +534,8 @@ impl ArchiveModel {
             {
                 let value = archive.entry.filter(|entry| !entry.is_tombstone)?;
                 let version = generation.choose_version(self.record_origin(Origin::Backup));
-                (generation.entry, generation.newest_merged) =
-                    (Some(Entry { version, ..value }), None);
+                generation.entry = Some(Entry { version, ..value });
+                state.generations[index..].iter_mut().for_each(|x| x.newest_merged = None);
                 state.has_imported = true;
             }
             (Action::Purge, _)
@@ -464,29 +551,25 @@ impl ArchiveModel {
                     generation.purged_tombstone = Some(tombstone);
                 }
             }
-            (Action::PlanMerge, _) if state.pending_merge.is_none() => {
-                state.pending_merge = Some(self.plan_merge(&mut state, index, false)?);
+            (Action::ReadArchivesEarly, _)
+                if !self.has_rule(Rule::SearchAfterBase) && state.early_replicas.is_none() =>
+            {
+                state.early_replicas = Some((index, self.list_replicas(&mut state, index).into()));
             }
-            (Action::PlanAcceptance, _) if state.pending_merge.is_none() => {
-                state.pending_merge = Some(self.plan_merge(&mut state, index, true)?);
-                state.has_accepted = true;
+            (Action::PlanMerge | Action::PlanAcceptance, _) if state.pending_merge.is_none() => {
+                let is_accepted = matches!(action, Action::PlanAcceptance);
+                state.pending_merge = Some(match state.early_replicas.take_if(|x| x.0 == index) {
+                    Some((_, replicas)) => {
+                        self.plan_write(&state, index, &replicas, is_accepted)?
+                    }
+                    None => self.plan_merge(&mut state, index, is_accepted)?,
+                });
+                state.has_accepted |= is_accepted;
             }
             (Action::Close, _) if generation.has_open_loss && !state.has_accepted => {
                 generation.has_open_loss = false;
             }
             (Action::MergeAndClose, _) if index > 0 => self.merge_and_close(&mut state, index),
-            // Holders are assumed not to return and be released between the read and the write of a late merge,
-            // or of a merge in another generation.
-            (Action::Release, _)
-                if self.has_rule(Rule::NoReleaseDuringMerge)
-                    && state
-                        .pending_merge
-                        .is_some_and(|x| x.base.is_some() || x.index != index) =>
-            {
-                return None;
-            }
-            // So is a superseded generation, in a partition, not to release rows once a higher one has merged.
-            (Action::Release, _) if has_later_entry => return None,
             (Action::Release, _) => self.release_rows(&mut state, index),
             (Action::UpdateSpares, Spares::None) if index + 1 < self.generation_count => {
                 state.spares = Spares::Following(self.create_archive(index, generation, false));
@@ -531,11 +614,13 @@ impl Model for ArchiveModel {
             archives: Vec::new(),
             spares: Spares::None,
             pending_merge: None,
+            early_replicas: None,
             writes: Vec::new(),
             has_accepted: false,
             has_imported: false,
             releasing_generations: 0,
             late_write_count: 0,
+            has_excused_race: false,
             violation: None,
         }
     }
@@ -547,6 +632,7 @@ impl Model for ArchiveModel {
             Declare,
             AcceptSpares,
             Import,
+            ReadArchivesEarly,
             PlanMerge,
             PlanAcceptance,
             FinishMerge,
@@ -557,6 +643,9 @@ impl Model for ArchiveModel {
         let mut transitions = Vec::new();
         for index in 0..state.generations.len() {
             for &action in client_actions.iter().chain(&operator_actions) {
+                if !self.uses_backups && matches!(action, AcceptSpares | PlanAcceptance | Import) {
+                    continue;
+                }
                 let next = self.apply_action(state.clone(), action, index);
                 let next = next.filter(|next| next.late_write_count <= MAX_LATE_WRITE_COUNT);
                 transitions.extend(next.map(|next| ((action, index), next)));
@@ -574,10 +663,18 @@ impl Model for ArchiveModel {
         let is_lost = |put: Entry| {
             !put.is_tombstone && entries.iter().all(|entry| entry.value_hash != put.value_hash)
         };
+        // A put that has lost a conflict stays too, unless a client has seen and replaced the key's entry.
+        let has_lost_conflict = |index: usize| {
+            !self.uses_backups
+                && state.generations[index].last_write.is_some_and(is_lost)
+                && state.generations[index + 1..].iter().all(|later| !later.has_overwritten)
+        };
         let indexes = 0..state.generations.len();
+        let is_put_lost = last.is_some_and(is_lost) || indexes.clone().any(has_lost_conflict);
         (indexes.into_iter().find_map(|index| self.find_wrong_read(state, index)))
-            .or(last.is_some_and(is_lost).then_some(NO_LOST_WRITE))
             .or(state.violation)
+            .filter(|_| self.knows_generations && !state.has_excused_race)
+            .or(is_put_lost.then_some(NO_LOST_WRITE))
     }
 
     fn record_witnesses(&self, state: &State, witnesses: &mut BTreeSet<&'static str>) {
@@ -598,24 +695,37 @@ impl Model for ArchiveModel {
     }
 }
 
-fn run_model(
-    generation_count: usize,
-    max_write_count: usize,
-    omitted_rule: Option<Rule>,
-) -> Report {
-    let report = check_model(ArchiveModel { generation_count, max_write_count, omitted_rule });
-    println!("without {omitted_rule:?}: {report}");
+fn run_model(model: ArchiveModel) -> Report {
+    let report = check_model(model);
+    println!("{model:?}: {report}");
     report
+}
+
+fn assert_properties(model: ArchiveModel) {
+    let report = run_model(model);
+    assert!(report.counterexample.is_none(), "{report}");
+    let expected = ["imported value", "late value", "merged delete", "merged value"];
+    assert_eq!(Vec::from_iter(report.witnesses), expected[usize::from(!model.uses_backups)..]);
 }
 
 #[test]
 fn declarations_without_evidence_destroy_no_write() {
-    for (generation_count, max_write_count) in [(2, 4), (3, 2)] {
-        let report = run_model(generation_count, max_write_count, None);
-        assert!(report.counterexample.is_none(), "{report}");
-        let expected = ["imported value", "late value", "merged delete", "merged value"];
-        assert_eq!(Vec::from_iter(report.witnesses), expected);
-    }
+    assert_properties(ArchiveModel { generation_count: 2, max_write_count: 4, ..DEFAULT_MODEL });
+    assert_properties(DEFAULT_MODEL);
+}
+
+#[test]
+fn three_generations_with_three_writes_destroy_no_write() {
+    assert_properties(ArchiveModel { max_write_count: 3, uses_backups: false, ..DEFAULT_MODEL });
+}
+
+#[test]
+fn merge_that_overlaps_the_return_of_an_unknown_generation_loses_no_put() {
+    let model = ArchiveModel { knows_generations: false, ..DEFAULT_MODEL };
+    let report =
+        run_model(ArchiveModel { omitted_rule: Some(Rule::RewriteContestedKeys), ..model });
+    assert_eq!(report.counterexample.map(|found| found.property), Some(NO_LOST_WRITE));
+    assert_properties(model);
 }
 
 #[test]
@@ -639,9 +749,14 @@ fn each_omitted_rule_has_a_counterexample() {
         (Rule::NameSupersededGenerations, NO_OLDER_VALUE),
         (Rule::RecordOrigins, NO_UNDONE_WRITE),
         (Rule::MergeAfterClosure, NO_OMITTED_WRITE),
+        (Rule::RewriteContestedKeys, NO_UNDONE_WRITE),
+        (Rule::ReplaceRetractionFirst, NO_UNDONE_WRITE),
+        (Rule::SearchAfterBase, NO_UNDONE_WRITE),
     ];
-    let find_property =
-        |rule| run_model(3, 2, Some(rule)).counterexample.map(|found| found.property);
+    let find_property = |rule| {
+        let report = run_model(ArchiveModel { omitted_rule: Some(rule), ..DEFAULT_MODEL });
+        report.counterexample.map(|found| found.property)
+    };
     assert_eq!(
         cases.map(|(rule, _)| (rule, find_property(rule))),
         cases.map(|(rule, expected)| (rule, Some(expected)))
@@ -650,7 +765,14 @@ fn each_omitted_rule_has_a_counterexample() {
 
 #[test]
 #[should_panic(expected = "violated: a read undoes no put or delete")]
-fn acceptance_that_overlaps_the_merge_of_returning_holders_undoes_no_delete() {
-    let report = run_model(2, 2, Some(Rule::NoReleaseDuringMerge));
-    assert!(report.counterexample.is_none(), "{report}");
+fn acceptance_whose_spares_stop_during_the_merge_of_returning_holders_undoes_no_delete() {
+    let checked_race = Some(Race::HideSparesDuringMerge);
+    assert_properties(ArchiveModel { generation_count: 2, checked_race, ..DEFAULT_MODEL });
+}
+
+#[test]
+#[should_panic(expected = "violated: a read undoes no put or delete")]
+fn acceptance_beside_a_merge_in_a_superseded_generation_undoes_no_delete() {
+    let checked_race = Some(Race::ReleaseInSupersededGeneration);
+    assert_properties(ArchiveModel { checked_race, ..DEFAULT_MODEL });
 }

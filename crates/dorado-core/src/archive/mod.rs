@@ -14,6 +14,7 @@
 mod evidence;
 mod merge;
 mod origin;
+mod overlap;
 mod record;
 
 pub use self::{

@@ -24,7 +24,7 @@ pub enum Origin {
 
 impl WriteId {
     /// That of a tombstone with which a merge deletes a key in an open loss. No id is lower.
-    const RETRACTION: WriteId = WriteId(0);
+    pub(super) const RETRACTION: WriteId = WriteId(0);
     /// That of the tombstone for an unavailable value of an earlier generation.
     pub const CLOSURE: WriteId = WriteId(1);
 

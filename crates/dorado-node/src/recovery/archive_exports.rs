@@ -44,7 +44,7 @@ impl Recovery {
         let inventory = self.read_archives(&sources, interval.start).await?;
         let (mut decoder, mut writes) = (Decoder::default(), Vec::new());
         let keys = inventory.list_superseded_keys(&sources);
-        let states = self.read_key_states((&sources, &inventory), keys, false).await?;
+        let states = self.read_key_states(&inventory, keys, false).await?;
         for state in states.iter().filter(|state| !state.is_expired()) {
             for (generation, entry, status) in state.as_archived_key().classify_writes() {
                 let value = inventory.decode_value(&mut decoder, &state.key, &entry);
@@ -67,7 +67,7 @@ impl Recovery {
             .for_each(|write| remaining.entry(write.key.clone()).or_default().push(write));
         let (mut report, mut conflict_count) = (ArchiveRestoreReport::default(), 0);
         while !remaining.is_empty() {
-            let (_, _, mut states) = self.read_named_keys(&remaining).await?;
+            let (_, inventory, mut states) = self.read_named_keys(&remaining).await?;
             states.iter_mut().for_each(|state| add_exported_writes(state, &remaining[&state.key]));
             let mut writes = Vec::new();
             for state in &states {
@@ -86,14 +86,15 @@ impl Recovery {
                 }
                 remaining.remove(&state.key);
             }
-            let outcomes = self.apply_late_writes(&writes, authority).await?;
+            let outcomes = self.apply_late_writes(&inventory, &writes, authority).await?;
             for ((state, ..), _) in
                 writes.iter().zip(&outcomes).filter(|(_, is_written)| **is_written)
             {
                 report.restored_count += 1;
                 remaining.remove(&state.key);
             }
-            conflict_count = if outcomes.contains(&false) { conflict_count + 1 } else { 0 };
+            let has_progress = outcomes.is_empty() || outcomes.contains(&true);
+            conflict_count = if has_progress { 0 } else { conflict_count + 1 };
             if conflict_count == MAX_CONFLICT_COUNT {
                 let reason = format!(
                     "keys have changed during each of {MAX_CONFLICT_COUNT} attempts to restore them"

@@ -2,7 +2,7 @@
 //!
 //! A peer that leaves copies each of its archives to another peer. The others look for each other now and then.
 //! When that set changes, the one with the lowest id counts the fragments of each last write, and gives a further
-//! peer an archive for each index that is missing.
+//! peer an archive for each index that is missing. [`super::archive_records`] repairs the archives without rows.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,13 +29,13 @@ use crate::{
     coordinator::Coordinator,
     holder::Holder,
     ring::Ring,
-    rpc::messages::{ArchivePage, ArchivedRow, StoreArchive},
+    rpc::messages::{ArchivePage, ArchiveState, ArchivedRow, StoreArchive},
 };
 
 /// The surveys after which one is repeated for an archive without fragments, or after a failure.
 const IDLE_SURVEY_COUNT: u32 = 20;
 /// The peers that are asked to take one archive, until one has space.
-const MAX_TARGET_COUNT: usize = 8;
+pub(super) const MAX_TARGET_COUNT: usize = 8;
 
 /// The peers that had archives when a rectangle of a generation was last inspected.
 struct Inspection {
@@ -55,7 +55,7 @@ struct Shortage {
     tombstone_copy_count: usize,
 }
 
-fn compute_copy_id(name: &impl Serialize) -> Option<u64> {
+pub(super) fn compute_copy_id(name: &impl Serialize) -> Option<u64> {
     Some(u64::from_le_bytes(ValueHash::from_value(&packing::encode(name)).0.as_chunks().0[0]))
 }
 
@@ -133,7 +133,11 @@ impl Recovery {
     }
 
     /// Returns the other peers with the number of their archives that have rows of `archive`, fewest first.
-    fn list_targets(&self, sources: &ArchiveSources, archive: &Archive) -> Vec<(usize, Contact)> {
+    pub(super) fn list_targets(
+        &self,
+        sources: &ArchiveSources,
+        archive: &Archive,
+    ) -> Vec<(usize, Contact)> {
         let known =
             Vec::from_iter(self.ring.get_table().list_others().map(|record| record.contact));
         let holders = sources.descriptors.iter().flat_map(|x| x.slots.map(|slot| slot.contact));
@@ -195,7 +199,7 @@ impl Recovery {
     }
 
     /// The record of `page` shows nothing of absent keys until `is_last`.
-    async fn store_archive_page(
+    pub(super) async fn store_archive_page(
         &self,
         target: Contact,
         mut page: ArchivePage,
@@ -210,16 +214,15 @@ impl Recovery {
     }
 
     async fn run_repairs(&self, holder: &Holder) {
-        let mut inspections = Vec::<((u32, Rectangle), Inspection)>::new();
+        let mut inspections = Vec::<((u32, Rectangle, bool), Inspection)>::new();
         loop {
             self.ring.runtime.sleep(self.ring.timing.archive_survey_interval).await;
             let mut previous = std::mem::take(&mut inspections);
             let states =
                 holder.regions.list_archive_states(&Default::default()).unwrap_or_default();
-            for Archive { generation, rectangle, .. } in
-                states.into_iter().filter(|x| x.has_rows).map(|x| x.archive)
+            for ArchiveState { archive: Archive { generation, rectangle, .. }, has_rows } in states
             {
-                let name = (generation, rectangle);
+                let name = (generation, rectangle, has_rows);
                 if inspections.iter().any(|(other, _)| *other == name) {
                     continue;
                 }
@@ -227,11 +230,12 @@ impl Recovery {
                     .map_or(Inspection { peers: BTreeSet::new(), idle_count: 0 }, |known| known.1);
                 if inspection.idle_count > 0 {
                     inspection.idle_count -= 1;
-                } else if let Err(error) =
-                    self.repair_archives(generation, &name.1, &mut inspection).await
-                {
+                } else if let Err(error) = match has_rows {
+                    true => self.repair_archives(generation, &name.1, &mut inspection).await,
+                    false => self.repair_records(generation, &name.1).await,
+                } {
                     tracing::debug!("cannot repair the archives of {name:?}: {error}");
-                } else if holder.regions.get_archived_bytes() == 0 {
+                } else if !has_rows || holder.regions.get_archived_bytes() == 0 {
                     inspection.idle_count = IDLE_SURVEY_COUNT;
                 }
                 inspections.push((name, inspection));

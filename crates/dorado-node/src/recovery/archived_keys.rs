@@ -37,8 +37,6 @@ pub(super) struct KeyState {
     base: Version,
     pub descriptor: Arc<Descriptor>,
     pub accepts_unconfirmed: bool,
-    /// True if the range has purged tombstones since the search for archives, which may lack those.
-    is_outdated: bool,
 }
 
 impl KeyState {
@@ -94,7 +92,7 @@ pub(super) type LateWrite<'a> = (&'a KeyState, MergeStep, Option<Bytes>);
 impl Recovery {
     pub(super) async fn read_key_states(
         &self,
-        (sources, inventory): (&ArchiveSources, &ArchiveInventory),
+        inventory: &ArchiveInventory,
         keys: BTreeSet<Key>,
         accepts_unconfirmed: bool,
     ) -> Result<Vec<KeyState>, RequestError> {
@@ -107,12 +105,8 @@ impl Recovery {
             let lookup = self.ring.find_route(&rectangle, Direction::Forward, &operation);
             let route = (operation.run(lookup).await)
                 .map_err(|reason| RequestError::Unavailable(reason.to_string()))?;
-            let has_purged =
-                |searched: &Descriptor| searched.counters.purged != base.purged_counter;
             states.push(KeyState {
                 replicas: inventory.list_replicas(&key),
-                is_outdated: base.entry.is_none()
-                    && sources.find_descriptor(&key).is_some_and(has_purged),
                 key,
                 current: base.entry,
                 base: base.version,
@@ -133,7 +127,7 @@ impl Recovery {
         let inventory = self.read_archives(&sources, interval.start.clone()).await?;
         let covered = KeyInterval { end: inventory.next_key.clone(), ..interval };
         let keys = named.keys().take_while(|key| covered.contains_key(key)).cloned().collect();
-        let states = self.read_key_states((&sources, &inventory), keys, false).await?;
+        let states = self.read_key_states(&inventory, keys, false).await?;
         Ok((sources, inventory, states))
     }
 
@@ -169,23 +163,59 @@ impl Recovery {
         }
     }
 
-    /// Applies each of `writes` unless its key has changed. Returns for each whether it has taken effect.
+    /// Searches the archives again. Returns the indexes of those `writes`, which are in key order, for whose
+    /// keys it finds nothing that `inventory` lacks.
+    async fn select_current_writes(
+        &self,
+        inventory: &ArchiveInventory,
+        writes: &[LateWrite<'_>],
+    ) -> Result<Vec<usize>, RequestError> {
+        let Some((last, ..)) = writes.last() else { return Ok(Vec::new()) };
+        let start = writes[0].0.key.clone();
+        let mut interval = KeyInterval { start, end: Some(last.key.get_successor()) };
+        let sources = self.find_archive_sources(&interval).await?;
+        interval.end = sources.next_key.clone().or(interval.end);
+        let (mut remaining, mut indexes) = (writes.iter().enumerate().peekable(), Vec::new());
+        while let Some((_, (first, ..))) =
+            remaining.peek().filter(|(_, write)| interval.contains_key(&write.0.key))
+        {
+            interval.start = first.key.clone();
+            let page = self
+                .read_inventory(&sources, interval.clone(), false, TrafficClass::Foreground)
+                .await?;
+            while let Some((index, (state, ..))) = remaining
+                .next_if(|(_, write)| page.next_key.as_ref().is_none_or(|end| write.0.key < *end))
+            {
+                let known = inventory.list_replicas(&state.key);
+                let is_current = page.list_replicas(&state.key).iter().all(|x| known.contains(x));
+                indexes.extend(is_current.then_some(index));
+            }
+        }
+        Ok(indexes)
+    }
+
+    /// Applies each of `writes`, which are in key order, unless its key has changed, or the archives have changed
+    /// since the read of `inventory`. Returns for each whether it has taken effect.
     pub(super) async fn apply_late_writes(
         &self,
+        inventory: &ArchiveInventory,
         writes: &[LateWrite<'_>],
         authority: &Authority,
     ) -> Result<Vec<bool>, RequestError> {
+        let indexes = self.select_current_writes(inventory, writes).await?;
         let retracted = writes.iter().filter(|write| write.1 == MergeStep::Retract);
         let retracted =
             retracted.filter_map(|(state, ..)| Some((state.key.clone(), state.current?.version)));
         self.archive_values(retracted.collect()).await;
         let mut outcomes = vec![false; writes.len()];
-        let indexes =
-            Vec::from_iter((0..writes.len()).filter(|index| !writes[*index].0.is_outdated));
+        let is_deferred = |index: usize| writes[index].0.as_archived_key().has_retraction();
         for batch in indexes.chunks(MAX_BATCH_WRITE_COUNT) {
             let create_request = |&index: &usize| {
                 let (state, step, value) = &writes[index];
-                let write = Write { key: state.key.clone(), value: value.clone() };
+                let write = Write {
+                    key: state.key.clone(),
+                    value: value.clone().filter(|_| !is_deferred(index)),
+                };
                 let origin =
                     if *step == MergeStep::Retract { Origin::Closure } else { Origin::Archive };
                 (WriteRequest { write, condition: Condition::HasBase(state.base) }, origin)
@@ -195,7 +225,7 @@ impl Recovery {
                 self.coordinator.write_with_origins(requests, authority, self.timeout).await;
             for (&index, result) in batch.iter().zip(results) {
                 match result {
-                    Ok(_) => outcomes[index] = true,
+                    Ok(_) => outcomes[index] = !is_deferred(index),
                     Err(RequestError::ConditionFailed { .. }) => {}
                     Err(_) if self.is_key_expired(&writes[index].0.key) => {}
                     Err(error) => return Err(error),

@@ -1,5 +1,7 @@
 //! Merges the archived writes of superseded generations, a page at a time. [`dorado_core::archive`] has the rules.
 
+use std::collections::BTreeSet;
+
 use dorado_core::{
     Key, KeyInterval,
     archive::{MergeStep, Origin},
@@ -40,10 +42,11 @@ impl Recovery {
             let visited = KeyInterval { start: interval.start.clone(), end };
             keys.extend(self.list_implied_deletes(&inventory, visited).await?);
             let mut states =
-                self.read_key_states(archives, keys.clone(), accepts_unconfirmed).await?;
+                self.read_key_states(&inventory, keys.clone(), accepts_unconfirmed).await?;
 
             let (mut decoder, mut provisional, mut late) =
                 (Decoder::default(), Vec::new(), Vec::new());
+            let (mut rewritten_keys, mut kept_keys) = (BTreeSet::new(), BTreeSet::new());
             for state in &states {
                 match state
                     .plan_merge(|entry| inventory.decode_value(&mut decoder, &state.key, entry))
@@ -61,21 +64,33 @@ impl Recovery {
                         }
                         provisional.push((Write { key: state.key.clone(), value }, version));
                     }
-                    planned => late.extend(planned.map(|(step, value)| (state, step, value))),
+                    Some((step, value)) => late.push((state, step, value)),
+                    None => {
+                        let entry = state.as_archived_key().plan_rewrite();
+                        let Some(entry) = entry.filter(|_| !state.is_expired()) else { continue };
+                        let value = inventory.decode_value(&mut decoder, &state.key, &entry);
+                        if entry.is_tombstone || value.is_some() {
+                            rewritten_keys.insert(state.key.clone());
+                            late.push((state, MergeStep::Copy(entry), value));
+                        } else {
+                            kept_keys.insert(state.key.clone());
+                        }
+                    }
                 }
             }
             // A release ends the evidence of the deletes that an archive implies, so these writes precede it.
             if !late.is_empty() {
-                let outcomes = self.apply_late_writes(&late, authority).await?;
+                let outcomes = self.apply_late_writes(&inventory, &late, authority).await?;
                 let applied = late.iter().zip(&outcomes).filter(|(_, is_applied)| **is_applied);
-                report.merged_count += applied.filter(|(write, _)| write.2.is_some()).count();
+                let merged = applied.filter(|(write, _)| !rewritten_keys.contains(&write.0.key));
+                report.merged_count += merged.filter(|(write, _)| write.2.is_some()).count();
                 if outcomes.contains(&false) {
                     return Ok(ArchiveMergeReport { next_key: Some(interval.start), ..report });
                 }
-                states = self.read_key_states(archives, keys, accepts_unconfirmed).await?;
+                states = self.read_key_states(&inventory, keys, accepts_unconfirmed).await?;
             }
             // The writes may need the space that this frees.
-            report.remaining_count += self.release_keys(&sources, &states).await?;
+            report.remaining_count += self.release_keys(&sources, &states, &kept_keys).await?;
             // A move waits for the last closure, because its destination may not be merged yet.
             for state in states.iter().filter(|state| closure.is_none() && !state.is_expired()) {
                 let archived = state.as_archived_key();
@@ -117,11 +132,12 @@ impl Recovery {
         self.list_recovered_keys(interval, is_selected).await
     }
 
-    /// Deletes the archived writes that a closed range has. Returns how many others it lacks.
+    /// Deletes the archived writes that a closed range has, except those of `kept_keys`. Returns how many remain.
     async fn release_keys(
         &self,
         sources: &ArchiveSources,
         states: &[KeyState],
+        kept_keys: &BTreeSet<Key>,
     ) -> Result<usize, RequestError> {
         let (mut checks, mut remaining_count) = (Vec::new(), 0);
         for state in states.iter().filter(|state| !state.descriptor.has_open_loss) {
@@ -130,6 +146,7 @@ impl Recovery {
             remaining_count += writes.len();
             let mut redundant = match state.is_expired() {
                 true => writes.collect(),
+                false if kept_keys.contains(&state.key) => Vec::new(),
                 false => key.list_redundant_writes(),
             };
             remaining_count -= redundant.len();

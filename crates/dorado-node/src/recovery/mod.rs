@@ -8,6 +8,7 @@
 mod archive_exports;
 mod archive_inventory;
 mod archive_maintenance;
+mod archive_records;
 mod archive_registry;
 mod archived_keys;
 mod archives;

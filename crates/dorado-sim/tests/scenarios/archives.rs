@@ -4,6 +4,7 @@
 
 mod departures;
 mod late_returns;
+mod overlaps;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -64,11 +65,16 @@ pub async fn merge_and_close(cluster: &Cluster, peer: usize, generation: u32) {
 /// Takes the last step of `dorado network accept-restore`, and returns the number of merged values.
 async fn accept_archives(cluster: &Cluster, peer: usize) -> usize {
     let accept = async |node: Node| {
-        node.with_force(true).accept_archived_writes(KeyInterval::default(), STEP_TIMEOUT).await
+        let (node, mut next_key, mut merged_count) =
+            (node.with_force(true), Some(Key::default()), 0);
+        while let Some(start) = next_key {
+            let interval = KeyInterval { start, end: None };
+            let report = node.accept_archived_writes(interval, STEP_TIMEOUT).await?;
+            (next_key, merged_count) = (report.next_key, merged_count + report.merged_count);
+        }
+        Ok(merged_count)
     };
-    let report = cluster.run_request(peer, "accept", accept).await.unwrap();
-    assert_eq!(report.next_key, None);
-    report.merged_count
+    cluster.run_request(peer, "accept", accept).await.unwrap()
 }
 
 /// Returns the key, status and value of each archived write.

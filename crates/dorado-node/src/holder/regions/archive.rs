@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, ops::ControlFlow, sync::atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
-use dorado_core::{Direction, Key, KeyInterval, archive::Archive, packing};
+use dorado_core::{Direction, Key, KeyInterval, Rectangle, archive::Archive, packing};
 use dorado_storage::{Fragment, Row, RowView, Store, StoreError, WriteBatch};
 
 use super::{
@@ -72,6 +72,18 @@ pub(super) fn list_archives(store: &Store) -> Result<Vec<Archive>, StoreError> {
     let records = store.list_metadata().into_iter();
     let records = records.filter(|(name, _)| name.starts_with(ARCHIVE_RECORD_PREFIX));
     records.map(|(name, record)| decode_archive(&name, &record)).collect()
+}
+
+/// Returns this peer's own archive of `generation` and `rectangle`, which may not be stored yet.
+pub(super) fn load_archive(
+    store: &Store,
+    generation: u32,
+    rectangle: Rectangle,
+) -> Result<Archive, StoreError> {
+    let stored = list_archives(store)?.into_iter().find(|other| {
+        (other.generation, &other.rectangle, other.copy_id) == (generation, &rectangle, None)
+    });
+    Ok(stored.unwrap_or(Archive { generation, rectangle, ..Archive::default() }))
 }
 
 /// Records that the archives may have lost rows, so that an absent key no longer shows a delete.

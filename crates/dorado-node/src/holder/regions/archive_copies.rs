@@ -60,8 +60,11 @@ impl RegionStore {
         // A merge may have released rows that an earlier request has sent.
         let previous =
             list_archives(&self.store)?.into_iter().find(|x| x.copy_id == archive.copy_id);
-        if let Some((span, generation)) = previous.and_then(|previous| previous.released) {
-            archive.record_release(&span, generation);
+        if let Some(Archive { released, purged_span, .. }) = previous {
+            released
+                .iter()
+                .for_each(|(span, generation)| archive.record_release(span, *generation));
+            purged_span.iter().for_each(|span| archive.record_purge(span));
         }
         let (mut batch, mut added_bytes) = (WriteBatch::default(), 0);
         batch.set_space_class(if is_handoff { SpaceClass::Repair } else { SpaceClass::Client });

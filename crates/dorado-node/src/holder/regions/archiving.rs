@@ -20,7 +20,7 @@ use dorado_storage::{Fragment, Row, SpaceClass, StoreError, WriteBatch};
 use super::{
     HeldRegion, RegionState, RegionStore,
     archive::{
-        copy_row, encode_key, exclude_archived_rows, list_archives, save_archive,
+        copy_row, encode_key, exclude_archived_rows, list_archives, load_archive, save_archive,
         sum_fragment_bytes,
     },
     metadata::save_region,
@@ -78,14 +78,6 @@ fn unite_rows(generation: u32, archived: &mut Row, row: Row) -> bool {
 }
 
 impl RegionStore {
-    /// Returns this peer's own archive of `generation` and `rectangle`, which may not be stored yet.
-    fn load_archive(&self, generation: u32, rectangle: Rectangle) -> Result<Archive, StoreError> {
-        let stored = list_archives(&self.store)?.into_iter().find(|other| {
-            (other.generation, &other.rectangle, other.copy_id) == (generation, &rectangle, None)
-        });
-        Ok(stored.unwrap_or(Archive { generation, rectangle, ..Archive::default() }))
-    }
-
     fn describe_archive(&self, part: &SupersededPart) -> Result<Archive, StoreError> {
         let Piece { rectangle, value: HeldRegion { region, .. } } = part.previous;
         let (descriptor, generation) = (&region.descriptor, region.descriptor.get_generation());
@@ -100,7 +92,7 @@ impl RegionStore {
             synced_mark.filter(|_| role >= Role::StandIn).map(|mark| mark.entry_epoch);
         let holder = descriptor.find_slot(self.peer_id).zip(entry_epoch);
         // An interrupted move has saved the evidence of the mark that it has discarded.
-        let stored = self.load_archive(generation, part.rectangle.clone())?;
+        let stored = load_archive(&self.store, generation, part.rectangle.clone())?;
         let evidence = stored.evidence.unite(HolderEvidence::new(descriptor, holder));
         Ok(Archive { settled_counter, evidence, next_generation: part.next_generation, ..stored })
     }
@@ -223,7 +215,7 @@ impl RegionStore {
         })?;
         let Some(span) = span else { return Ok(()) };
         let mut archive =
-            self.load_archive(descriptor.get_generation(), range.rectangle.clone())?;
+            load_archive(&self.store, descriptor.get_generation(), range.rectangle.clone())?;
         let (mut stored_count, mut next_key) = (0, Some(range.rectangle.interval.start.clone()));
         while let Some(start) = next_key {
             let rows;
@@ -233,8 +225,7 @@ impl RegionStore {
         }
         if stored_count + tombstones.len() > MAX_PURGED_TOMBSTONE_COUNT {
             archive.record_purge(&span);
-            // Repair copies only an archive that has a row.
-            tombstones = tombstones.into_iter().take(usize::from(stored_count == 0)).collect();
+            tombstones.clear();
         }
         let mut batch = WriteBatch::default();
         for (key, entry) in tombstones {

@@ -61,3 +61,46 @@ fn archives_are_repaired_while_all_of_their_peers_fail_one_by_one() {
         assert_archives_are_merged(cluster, others[0]).await;
     });
 }
+
+/// After the merge only records without rows show that the spares are outdated.
+#[test]
+fn accepted_spares_revive_no_key_after_their_merged_holders_have_failed() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let [spares, holders, added] = declare_loss_with_outdated_spares(cluster).await;
+        holders.iter().for_each(|&peer| _ = block_placement(cluster, peer));
+        start_peers(cluster, &holders);
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        merge_and_close(cluster, added[0], 1).await;
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        kill_peers(cluster, &holders);
+        start_peers(cluster, &spares);
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        accept_archives(cluster, added[0]).await;
+        assert_values(cluster, added[0], &late_returns::LAST_VALUES).await;
+    });
+}
+
+/// The holders archive only the span of so many tombstones.
+#[test]
+fn span_of_purged_tombstones_outlasts_its_holders() {
+    run_outside_history(disable_spares(build_options(100_000)), async |cluster| {
+        let (holders, others) = archive_range(cluster).await;
+        merge_and_close(cluster, others[0], 1).await;
+        let keys = (0..8200).map(|index| format!("before/{index}")).chain(["before".into()]);
+        let deletes = Vec::from_iter(keys.map(|key| Write { key: key.into(), value: None }));
+        let delete = async move |node: Node| {
+            let results = node.write_batch(deletes, STEP_TIMEOUT).await;
+            results.into_iter().try_fold(0, |highest, x| x.map(|x| x.version.counter.max(highest)))
+        };
+        let counter = cluster.run_request(others[0], "delete", delete).await.unwrap();
+        wait_until(cluster, "a purge", || get_descriptor(cluster).counters.purged >= counter).await;
+        let added = Vec::from_iter((0..14).map(|_| cluster.add_peer(Default::default())));
+        for pair in others.chunks(2) {
+            cluster.sleep(STEP_TIMEOUT / 2).await;
+            kill_peers(cluster, pair);
+        }
+        late_returns::return_and_merge(cluster, &holders, added[0]).await;
+        assert_values(cluster, added[0], &[("before", None), ("deleted/old", Some("before"))])
+            .await;
+    });
+}

@@ -5,14 +5,14 @@ use dorado_core::{Descriptor, HashInterval, Rectangle, packing};
 use super::*;
 
 /// What the holders of [`declare_loss_with_outdated_spares`] have.
-const LAST_VALUES: [(&str, Option<&str>); 4] = [
+pub const LAST_VALUES: [(&str, Option<&str>); 4] = [
     ("before", Some("before")),
     ("overwritten", Some("after")),
     ("purged", None),
     ("deleted", None),
 ];
 
-async fn return_and_merge(cluster: &Cluster, peers: &[usize], peer: usize) {
+pub async fn return_and_merge(cluster: &Cluster, peers: &[usize], peer: usize) {
     start_peers(cluster, peers);
     cluster.sleep(STEP_TIMEOUT / 2).await;
     cluster.merge_archives(peer, KeyInterval::default()).await.unwrap();
