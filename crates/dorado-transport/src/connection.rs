@@ -504,6 +504,11 @@ impl Connection {
         self.state.lock().min_round_trip
     }
 
+    /// Returns true if a caller still waits for one of the calls of this end.
+    pub fn has_awaited_calls(&self) -> bool {
+        self.state.lock().calls.values().any(|call| !call.sender.is_closed())
+    }
+
     pub fn is_idle(&self) -> bool {
         let state = self.state.lock();
         state.calls.is_empty() && state.incoming_call_counts == PerClass::default()

@@ -30,6 +30,8 @@ use crate::{
 };
 
 const MAX_RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
+/// The polls of blocked dials in one reclaim interval.
+const RECLAIM_POLL_COUNT: u32 = 20;
 /// How long a foreground call reserves its connection. It covers the dials of a cold read.
 const RESERVATION_DURATION: Duration = Duration::from_millis(1500);
 /// The holders and spares of one range. A higher connection limit does not evict those as least recently used.
@@ -61,6 +63,8 @@ struct Entry {
     is_draining: bool,
     /// When it last carried relayed packets, which are not calls.
     relayed_at: Option<Instant>,
+    /// When it last carried those of this peer's own connections.
+    own_packets_at: Option<Instant>,
     /// When this end last submitted a foreground call on it.
     foreground_call_at: Option<Instant>,
     /// When it was first found both draining and idle, and its `last_use` then.
@@ -200,7 +204,7 @@ impl Pool {
         if self.get_socket_count() < self.limits.foreground_count {
             self.introductions.remove(&id);
         } else {
-            self.reclaim_connections(1);
+            self.reclaim_connections(0);
         }
         !self.introductions.contains_key(&id)
     }
@@ -214,6 +218,12 @@ impl Pool {
     pub fn record_relayed_packets(&mut self, peer: PeerId) {
         let entry = self.by_peer.get(&peer).and_then(|other| self.entries.get_mut(&other.id));
         entry.into_iter().for_each(|entry| entry.relayed_at = Some(Instant::now()));
+    }
+
+    /// Records that the connection to `relay` carries the packets of one of this peer's connections.
+    pub fn record_own_packets(&mut self, relay: PeerId) {
+        let entry = self.by_peer.get(&relay).and_then(|other| self.entries.get_mut(&other.id));
+        entry.into_iter().for_each(|entry| entry.own_packets_at = Some(Instant::now()));
     }
 
     /// Records that this end has submitted a call of `class` on the connection `id`.
@@ -339,6 +349,7 @@ impl Pool {
             is_confirmed: false,
             is_draining: false,
             relayed_at: None,
+            own_packets_at: None,
             foreground_call_at: None,
             found_idle: None,
         };
@@ -433,8 +444,15 @@ impl Pool {
             (max_socket_count.saturating_sub(socket_count))
                 .min(max_dialling_count.saturating_sub(dialling_count))
         };
+        // A dial that waits for an introduction is nearer its end than a new one, and a refused dial-back
+        // loses several round trips. The bound leaves room for the dials to their relays.
+        let reserved_count =
+            self.introductions.len().min(limits.foreground_count - limits.background_count);
         let schedule = self.dial_queue.poll_dials(DialCapacity {
-            foreground_count: get_capacity(limits.foreground_count, 2 * limits.handshake_count),
+            foreground_count: get_capacity(
+                limits.foreground_count - reserved_count,
+                2 * limits.handshake_count,
+            ),
             background_count: get_capacity(limits.background_count, limits.handshake_count),
         });
         let mut dials = Vec::new();
@@ -450,7 +468,8 @@ impl Pool {
         if schedule.blocked_count > 0 && self.get_socket_count() >= limits.background_count {
             self.reclaim_connections(schedule.blocked_count.min(limits.handshake_count));
             // Nothing signals that a busy connection has become idle.
-            next_poll_at = next_poll_at.min(Some(Instant::now() + self.get_reclaim_interval()));
+            next_poll_at = next_poll_at
+                .min(Some(Instant::now() + self.get_reclaim_interval() / RECLAIM_POLL_COUNT));
         }
         (dials, next_poll_at)
     }
@@ -489,6 +508,8 @@ impl Pool {
         entry.handshake = Some((peer, Instant::now()));
         self.established_count += 1;
         let connection = entry.connection.clone();
+        // A read that has moved on, as from the holders in a stale descriptor, reserves nothing.
+        entry.foreground_call_at.take_if(|_| !connection.has_awaited_calls());
         connection.is_traversal.store(session.stream.socket.is_traversal(), Ordering::Relaxed);
         connection.is_relayed.store(session.stream.socket.is_relayed(), Ordering::Relaxed);
         if entry.dial_key.is_some() {
@@ -537,8 +558,8 @@ impl Pool {
         (self.dial_timeout / 5).min(MAX_RECLAIM_INTERVAL)
     }
 
-    /// Starts to free `count` sockets when the connection limit is reached. An idle connection whose
-    /// other end does not answer its `Close` is closed without that answer.
+    /// Starts to free `count` sockets, and one for each introduction, when the connection limit is reached.
+    /// An idle connection whose other end does not answer its `Close` is closed without that answer.
     pub fn reclaim_connections(&mut self, count: usize) {
         if self.get_socket_count() < self.limits.background_count.min(self.limits.inbound_count) {
             return;
@@ -554,7 +575,8 @@ impl Pool {
                 }
             }
         }
-        self.drain_idle_connections(count.saturating_sub(closing_count), |_, _| false);
+        let excess_count = (count + self.introductions.len()).saturating_sub(closing_count);
+        self.drain_idle_connections(excess_count, |_, _| false);
     }
 
     /// Returns the ids of the connections with the latest foreground calls, which are not evicted. A read
@@ -571,7 +593,8 @@ impl Pool {
         calls.into_iter().take(max_count).map(|(_, id)| id).collect()
     }
 
-    /// Drains `excess_count` connections without calls, and last those that are relaying packets.
+    /// Drains `excess_count` connections without calls or packets of this peer, and last those that are
+    /// relaying the packets of others.
     /// `is_exempt` takes the id of one, and whether it is relaying.
     fn drain_idle_connections(
         &mut self,
@@ -586,6 +609,7 @@ impl Pool {
         let mut candidates: Vec<((bool, u64), u64)> = (self.entries.iter())
             .filter(|(id, _)| !reserved_ids.contains(id))
             .filter(|(_, entry)| !entry.is_draining && entry.connection.is_idle())
+            .filter(|(_, entry)| !entry.own_packets_at.is_some_and(is_recent))
             .filter(|(_, entry)| entry.handshake.is_some_and(|(peer, _)| !self.is_pinned(peer)))
             .map(|(id, Entry { relayed_at, connection, .. })| {
                 (

@@ -14,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use dorado_core::{PeerId, packing};
-use dorado_net::{Destination, TrafficClass};
+use dorado_net::{Destination, PathKind, TrafficClass};
 use iroh::endpoint::transports::{
     CustomEndpoint, CustomSender, CustomTransport, RecvInfo, Transmit,
 };
@@ -150,6 +150,10 @@ pub(super) fn send_datagram(shared: &Arc<Shared>, target: PeerId, packets: Optio
         connection.submit_datagram(FrameKind::Forward, target, packet_bytes, payload);
     };
     let mut pool = shared.pool.lock();
+    // The keep-alives of a punched connection are no reason to dial a relay, or to stay connected to one.
+    let is_punched = pool.find_traversal_connection(target).is_some()
+        && pool.find_path(target) == Some(PathKind::Direct);
+    let announcement = announcement.filter(|_| !is_punched);
     let [target_relay, own_relay] =
         [relay_address, own_relay_address].map(|address| pool.find_listener(address?));
     // The last two serve when the target's relay is gone, as when it was this peer's too.
@@ -165,7 +169,11 @@ pub(super) fn send_datagram(shared: &Arc<Shared>, target: PeerId, packets: Optio
     let request_relay = own_relay.filter(|_| is_request_due && own_relay != relay);
     let [connection, target_connection, request_connection] =
         [relay, target_relay, request_relay].map(find_connection);
-    [relay, target_relay].into_iter().flatten().for_each(|peer| pool.record_relayed_packets(peer));
+    [relay, target_relay]
+        .into_iter()
+        .flatten()
+        .filter(|_| !is_punched)
+        .for_each(|peer| pool.record_own_packets(peer));
     drop(pool);
     if let Some(announcement) = announcement {
         if let Some(address) = relay_address.filter(|_| target_relay.is_none()) {

@@ -277,7 +277,7 @@ async fn request_introduction(
         ConnectReply::Handshake { server_flight } => {
             let Some(mut handshake) = handshake else { return Ok(None) };
             if !handshake.has_direct_packet() {
-                shared.pool.lock().record_relayed_packets(relay);
+                shared.pool.lock().record_own_packets(relay);
             }
             shared.nat.routes.lock().record_relay(target, relay).restart(Some(address));
             wait_for_socket(shared, id).await?;

@@ -106,3 +106,60 @@ async fn control_dials_do_not_evict_the_connections_of_a_read() {
     join_all(holders.iter().map(|holder| reader.assert_echo(holder.destination))).await;
     assert_eq!(reader.get_counters().dial_count as usize, holders.len() + others.len());
 }
+
+#[tokio::test]
+async fn calls_that_are_dropped_during_their_dials_reserve_no_connections() {
+    let reader = start_limited_peer().await;
+    let holders = join_all((0..14).map(|_| TestPeer::start())).await;
+    holders.iter().for_each(|holder| drop(reader.send_request(holder.destination, "echo")));
+    wait_until("the calls are complete", || reader.is_idle()).await;
+    let others = join_all((0..LIMIT / 2).map(|_| TestPeer::start())).await;
+    for other in &others {
+        reader.call(other.destination, Control, "echo".into(), None).await.unwrap();
+    }
+    assert!(others.iter().all(|other| reader.find_path(other.destination.peer.unwrap()).is_some()));
+}
+
+/// Returns the servers of `count` calls of `client`, which they hold.
+async fn hold_control_calls(client: &TestPeer, count: usize) -> Vec<TestPeer> {
+    let servers = join_all((0..count).map(|_| TestPeer::start())).await;
+    for server in &servers {
+        tokio::spawn(client.call(server.destination, Control, "hold".into(), None));
+        wait_until("the request is held", || server.get_request_count() == 1).await;
+    }
+    servers
+}
+
+#[tokio::test]
+async fn dials_that_wait_for_introductions_get_room_before_new_dials() {
+    let (client, relay) = (start_limited_peer().await, TestPeer::start().await);
+    let proxy = Proxy::start(relay.destination).await;
+    client.assert_echo(proxy.destination).await;
+    proxy.delay.send_replace(LONG_TIMEOUT);
+    let _calls = [1, 2, 3, 4].map(|byte| {
+        let peer = Some(PeerId([byte; 16]));
+        client.send_request(Destination { peer, ..proxy.destination }, "echo")
+    });
+    let pool = &client.get_shared().pool;
+    wait_until("4 dials wait for the relay", || pool.lock().count_introductions() == 4).await;
+    let servers = hold_control_calls(&client, LIMIT - 6).await;
+
+    let other = TestPeer::start().await;
+    let call = client.send_request(other.destination, "echo");
+    assert_eq!(client.get_counters().waiting_dial_count, 1);
+    servers.iter().for_each(TestPeer::release_requests);
+    assert_eq!(call.await.unwrap(), "echo");
+}
+
+#[tokio::test]
+async fn connection_that_carries_own_relayed_packets_is_not_closed_for_a_dial() {
+    let (client, relay) = (start_limited_peer().await, TestPeer::start().await);
+    let _servers = hold_control_calls(&client, LIMIT - 2).await;
+    client.call(relay.destination, Control, "echo".into(), None).await.unwrap();
+    // No time passes between the packet and the eviction.
+    tokio::time::pause();
+    let (mut pool, relay_id) = (client.get_shared().pool.lock(), relay.destination.peer.unwrap());
+    pool.record_own_packets(relay_id);
+    pool.reclaim_connections(1);
+    assert!(pool.find_path(relay_id).is_some());
+}
