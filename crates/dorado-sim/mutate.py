@@ -241,7 +241,9 @@ MUTATIONS = {
     "split_drops_cutoffs": ("dorado-core", "self.0.cutoffs.restrict(&interval)", "Cutoffs::default()"),
     "omit_expiry_from_scan": ("dorado-node", "= deletions.expired_before_s;", "= None;"),
     "accept_without_policy": ("dorado-node", "exchange_policies(answering_members)", "exchange_policies(Vec::new())"),
-    "merge_beyond_policy": ("dorado-node", "if left.interval != *interval ||", "if true ||"),
+    "merge_beyond_policy": ("dorado-node", "if is_permitted(&Cutoffs::default()) {", "if true {"),
+    "skip_announcement_of_cutoffs": ("dorado-node", "find_raised_cutoffs(own, &preferred)", "None"),
+    "skip_policy_check_after_promises": ("dorado-node", "if proposal.decree == preferred", "if false"),
 }
 
 # Random seeds do not reach these rules, so the named test must fail instead.
@@ -305,6 +307,8 @@ TESTS = {
     "omit_expiry_from_scan": (*SCENARIOS, "old_reading_leaves_holders"),
     "accept_without_policy": (*SCENARIOS, "acceptance_applies_a_policy"),
     "merge_beyond_policy": (*SCENARIOS, "merge_of_partitions_expires_no"),
+    "skip_announcement_of_cutoffs": (*SCENARIOS, "rise_that_only_two_holders_have_accepted"),
+    "skip_policy_check_after_promises": (*SCENARIOS, "rise_whose_prepare_is_delayed"),
 }
 
 # The model check must find what the simulator finds.

@@ -20,10 +20,10 @@ impl Holder {
         range: &RangeId,
         request: Prepare,
     ) -> Outcome<Result<Promise, Ballot>> {
-        let Prepare { ballot, partner, voters } = request;
+        let Prepare { ballot, partner, voters, cutoffs } = request;
         let promise_ballot = |instances: &mut [Acceptor]| paxos::handle_prepare(instances, ballot);
         // A declared loss replaces the partner without a vote, so it says nothing about a merge.
-        match self.cast_votes(range, partner.as_ref(), &voters, promise_ballot) {
+        let outcome = match self.cast_votes(range, partner.as_ref(), &voters, promise_ballot) {
             Err(Refusal::Superseded(newer))
                 if partner.as_ref().is_some_and(|partner| {
                     newer.iter().all(|newer| newer.get_generation() == partner.get_generation())
@@ -32,7 +32,14 @@ impl Holder {
                 self.cast_votes(range, None, &voters, promise_ballot)
             }
             outcome => outcome,
+        };
+        if let Some(cutoffs) = cutoffs.0.filter(|_| outcome.is_ok()) {
+            let partner_range = partner.map(|partner| partner.get_id());
+            for range in partner_range.iter().chain([range]) {
+                self.regions.announce_cutoffs(range, &cutoffs);
+            }
         }
+        outcome
     }
 
     pub fn handle_accept(&self, range: &RangeId, request: Accept) -> Outcome<Result<(), Ballot>> {

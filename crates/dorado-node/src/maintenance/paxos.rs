@@ -8,10 +8,11 @@ use dorado_core::{
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
     restore::QuorumRule,
     survey::Reports,
+    wire::Added,
 };
 use dorado_net::TrafficClass;
 
-use super::{Maintenance, task::RangeTask};
+use super::{Maintenance, retention::find_raised_cutoffs, task::RangeTask};
 use crate::{
     quorum::{Round, RoundEvent},
     rpc::{
@@ -40,7 +41,12 @@ impl Maintenance {
                     peer: self.ring.get_id(),
                     incarnation: self.ring.incarnation,
                 };
-                let prepare = Prepare { ballot, partner: partner.clone(), voters: voters.clone() };
+                let prepare = Prepare {
+                    ballot,
+                    partner: partner.clone(),
+                    voters: voters.clone(),
+                    cutoffs: Added(find_raised_cutoffs(own, &preferred)),
+                };
                 let promises = self.collect_votes(task, prepare, &operation).await?;
                 match choose_decree(own, partner.as_ref(), &promises, &preferred) {
                     Choice::Propose(decree) => break Proposal { ballot, decree },
@@ -48,6 +54,12 @@ impl Maintenance {
                     Choice::Abandon => return None,
                 }
             };
+            // Up to their promises, the holders may have stored old readings under a longer period.
+            if proposal.decree == preferred
+                && !Box::pin(self.does_policy_allow_decree(task, reports, &preferred)).await
+            {
+                return None;
+            }
             let successors = proposal.decree.successors.clone();
             self.collect_votes(task, Accept { proposal, voters }, &operation).await?;
             Some(successors)

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
-    Activity, Descriptor, Rectangle, SlotSet,
+    Activity, Descriptor, KeyInterval, Rectangle, SlotSet,
     paxos::Decree,
     reconfiguration::Successor,
     region::Role,
@@ -22,6 +22,25 @@ const BATCH_DELAY: Duration = Duration::from_millis(1);
 pub struct ExpiryCheck {
     serial: u64,
     time: Instant,
+}
+
+/// Returns true if `decree` raises no cutoff of `own`, or of its partner in a merge, above `permitted`.
+fn is_rise_within(own: &Arc<Descriptor>, decree: &Decree, permitted: &Cutoffs) -> bool {
+    let parents = decree.merged.as_ref().map_or(std::slice::from_ref(own), |parents| parents);
+    parents.iter().all(|parent| {
+        decree.successors.iter().all(|next| {
+            let interval = parent.interval.intersect(&next.interval);
+            interval.is_empty()
+                || next.cutoffs.is_within(&parent.cutoffs.raise(permitted, &interval), &interval)
+        })
+    })
+}
+
+/// Returns the cutoffs of `decree`, valid for all keys, if it raises one.
+pub(super) fn find_raised_cutoffs(own: &Arc<Descriptor>, decree: &Decree) -> Option<Cutoffs> {
+    let parts = decree.successors.iter().map(|next| (&next.interval, &next.cutoffs));
+    (!is_rise_within(own, decree, &Cutoffs::default()))
+        .then(|| Cutoffs::combine(&Vec::from_iter(parts), &KeyInterval::default()))
 }
 
 impl Maintenance {
@@ -163,7 +182,29 @@ impl Maintenance {
                 .into_iter()
                 .all(|(own, other)| other.is_within(&own.raise(permitted, interval), interval))
         };
-        if left.interval != *interval || is_permitted(&Cutoffs::default()) {
+        left.interval != *interval || self.does_policy_allow(task, reports, is_permitted).await
+    }
+
+    /// Returns true unless `decree` would expire a reading that the holders' newest policy keeps.
+    pub(super) async fn does_policy_allow_decree(
+        self: &Arc<Self>,
+        task: &RangeTask,
+        reports: &Reports,
+        decree: &Decree,
+    ) -> bool {
+        let is_permitted =
+            |permitted: &Cutoffs| is_rise_within(&task.route.descriptor, decree, permitted);
+        self.does_policy_allow(task, reports, is_permitted).await
+    }
+
+    /// Applies `is_permitted` to the cutoffs of the holders' newest policy, if the answer depends on them.
+    async fn does_policy_allow(
+        self: &Arc<Self>,
+        task: &RangeTask,
+        reports: &Reports,
+        is_permitted: impl Fn(&Cutoffs) -> bool,
+    ) -> bool {
+        if is_permitted(&Cutoffs::default()) {
             return true;
         }
         let unix_time = self.fetch_agreed_time(task, reports).await;

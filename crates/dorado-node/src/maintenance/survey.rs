@@ -161,8 +161,10 @@ impl Maintenance {
             },
             fill_state: FillState::Filling,
             synced_mark: held.region.synced_mark,
-            // An accepted proposal that is left undecided would block a merge.
-            needs_new_epoch: held.region.acceptor.has_accepted(),
+            // An accepted proposal that is left undecided would block a merge, and an abandoned rise
+            // of the cutoffs would refuse writes.
+            needs_new_epoch: held.region.acceptor.has_accepted()
+                || held.announced_cutoffs.get_step_count() > 0,
         })?;
         let task = self.get_task(range)?;
         // A holder that has regained its witnesses catches up by a survey of its own.

@@ -849,6 +849,8 @@ pub struct Prepare {
     /// The other range of a merge, whose instance is prepared too.
     pub partner: Option<Arc<Descriptor>>,
     pub voters: Voters,
+    /// The cutoffs of the proposer's own decree, valid for all keys, if it raises one.
+    pub cutoffs: dorado_core::wire::Added<61, Cutoffs>,
 }
 
 /// Paxos phase 2.

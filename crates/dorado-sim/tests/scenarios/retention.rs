@@ -12,6 +12,7 @@ const DAY_S: u64 = 24 * 3600;
 const YEAR_S: i64 = 365 * DAY_S as i64;
 /// A run starts on 2027-01-01. All of these keys are in the range of [`KEY`].
 const OLD_KEY: &str = "a/2026-01-01T00:00:00.000Z";
+const LATER_OLD_KEY: &str = "a/2026-02-01T00:00:00.000Z";
 const RECENT_KEY: &str = "a/2026-12-30T00:00:00.000Z";
 const KEPT_KEYS: [&str; 4] = ["a/2026", RECENT_KEY, "a/notes", "b/2020-01-01T00:00:00.000Z"];
 
@@ -286,7 +287,7 @@ fn check_put_during_undecided_rise(acceptor_count: usize) {
         cluster.install_policy(0, create_policy(2, None)).await.unwrap();
         cluster.sleep(10 * FAILURE_TIMEOUT).await;
 
-        let key = "a/2026-02-01T00:00:00.000Z";
+        let key = LATER_OLD_KEY;
         let is_acknowledged = cluster.write(0, build_put(cluster, key)).await.is_ok();
         cluster.get_network().remove_fault(block);
         cluster.sleep(100 * FAILURE_TIMEOUT).await;
@@ -301,7 +302,31 @@ fn undecided_rise_deletes_no_reading_that_is_acknowledged_later() {
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged reading expired under `forever`")]
 fn rise_that_only_two_holders_have_accepted_deletes_no_later_reading() {
     check_put_during_undecided_rise(2);
+}
+
+/// The rise is planned under the shorter period, but no holder hears of it before the put.
+#[test]
+fn rise_whose_prepare_is_delayed_deletes_no_later_reading() {
+    run_on_range(14, async |cluster, _, _| {
+        put_readings(cluster).await;
+        cluster.sleep(100 * FAILURE_TIMEOUT).await;
+        let prepares = record_requests(cluster, |_, request| {
+            matches!(request, Request::Range(_, RangeRequest::Prepare(_))).then_some(())
+        });
+        cluster.get_network().add_filter(|message| match message.decode_range_request() {
+            Some(RangeRequest::Prepare(_)) => Verdict::Delay(FAILURE_TIMEOUT),
+            _ => Verdict::Deliver,
+        });
+        cluster.install_policy(0, create_policy(1, Some(30 * DAY_S))).await.unwrap();
+        wait_until(cluster, "the rise is prepared", || !prepares.lock().is_empty()).await;
+        cluster.install_policy(0, create_policy(2, None)).await.unwrap();
+        put_value(cluster, 0, LATER_OLD_KEY).await;
+        cluster.sleep(100 * FAILURE_TIMEOUT).await;
+        let record = cluster.get(0, LATER_OLD_KEY.into()).await.unwrap();
+        assert!(record.is_some(), "an acknowledged reading expired under `forever`");
+        // The abandoned rise refuses no write any more.
+        put_value(cluster, 0, OLD_KEY).await;
+    });
 }

@@ -211,6 +211,7 @@ impl RegionStore {
             is_caught_up: false,
             is_superseded: false,
             has_matched_holder: false,
+            announced_cutoffs: Default::default(),
             sequence: 0,
         }
     }
@@ -219,6 +220,7 @@ impl RegionStore {
     pub(super) fn update_region(&self, held: &mut HeldRegion, region: Region, sequence: Sequence) {
         *held = HeldRegion {
             is_caught_up: held.is_caught_up,
+            announced_cutoffs: std::mem::take(&mut held.announced_cutoffs),
             sequence,
             ..self.hold_region(region, held.summary)
         };

@@ -17,8 +17,19 @@ use crate::rpc::messages::{RangeRequest, Refusal};
 const MAX_BATCH_SEEK_COUNT: usize = 64;
 
 impl RegionStore {
-    /// Fails if `request` is a writer's, and has a key that has expired in `range` or in its accepted
-    /// successor. Its row would be discarded, so no answer may count towards an acknowledgement.
+    /// Refuses the writes below `cutoffs` until the epoch of `range` ends. A decree that one holder has
+    /// accepted may be decided at any later time, whatever the policy is by then.
+    pub fn announce_cutoffs(&self, range: &RangeId, cutoffs: &Cutoffs) {
+        if let Some(held) = self.state.write().regions.get_mut(&range.rectangle)
+            && held.region.descriptor.epoch == range.epoch
+        {
+            held.announced_cutoffs =
+                held.announced_cutoffs.raise(cutoffs, &range.rectangle.interval);
+        }
+    }
+
+    /// Fails if `request` is a writer's, and has a key below the present or the announced cutoffs of
+    /// `range`. Its row would be discarded, so no answer may count towards an acknowledgement.
     pub fn refuse_expired_writes(
         &self,
         range: &RangeId,
@@ -35,13 +46,8 @@ impl RegionStore {
         let state = self.state.read();
         // The request's handler answers for any other epoch.
         let Ok(held) = state.check_range(range, Role::Unsynced) else { return Ok(()) };
-        // An accepted decree may be decided at any later time, whatever the policy is by then.
-        let accepted = held.region.acceptor.get_accepted();
-        let successors = accepted.iter().flat_map(|proposal| &proposal.decree.successors);
         let is_expiring = |key: &Key| {
-            held.region.descriptor.cutoffs.is_expired(key)
-                || (successors.clone())
-                    .any(|next| next.contains_key(key) && next.cutoffs.is_expired(key))
+            held.region.descriptor.cutoffs.is_expired(key) || held.announced_cutoffs.is_expired(key)
         };
         match rows.iter().find(|(key, _)| is_expiring(key)) {
             Some((key, _)) => Err(Refusal::Malformed(format!("key {key:?} has expired"))),

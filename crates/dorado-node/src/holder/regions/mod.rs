@@ -52,6 +52,7 @@ use dorado_core::{
     load::{LoadLevel, Weight, WriteHistory},
     range_map::{Piece, RangeMap},
     region::{Region, Role},
+    retention::Cutoffs,
     row::RegionSummary,
 };
 use dorado_runtime::Runtime;
@@ -85,6 +86,9 @@ pub struct HeldRegion {
     is_superseded: bool,
     /// True if this spare's last update left it with everything of a holder that lacks nothing.
     has_matched_holder: bool,
+    /// The cutoffs that a decree of this epoch may have. They are only in memory, because a restarted
+    /// holder serves only later epochs.
+    pub announced_cutoffs: Cutoffs,
     /// The batch that last wrote `region`.
     pub(in crate::holder) sequence: Sequence,
 }
