@@ -242,6 +242,7 @@ MUTATIONS = {
     "omit_expiry_from_scan": ("dorado-node", "= deletions.expired_before_s;", "= None;"),
     "accept_without_policy": ("dorado-node", "exchange_policies(answering_members)", "exchange_policies(Vec::new())"),
     "merge_beyond_policy": ("dorado-node", "if is_permitted(&Cutoffs::default()) {", "if true {"),
+    "ignore_excessive_backlog": ("dorado-node", "Ok(is_backlog_excessive ||", "Ok(false ||"),
     "skip_announcement_of_cutoffs": ("dorado-node", "find_raised_cutoffs(own, &preferred)", "None"),
     "skip_policy_check_after_promises": ("dorado-node", "if proposal.decree == preferred", "if false"),
 }
@@ -307,6 +308,7 @@ TESTS = {
     "omit_expiry_from_scan": (*SCENARIOS, "old_reading_leaves_holders"),
     "accept_without_policy": (*SCENARIOS, "acceptance_applies_a_policy"),
     "merge_beyond_policy": (*SCENARIOS, "merge_of_partitions_expires_no"),
+    "ignore_excessive_backlog": (*SCENARIOS, "backlog_stays_bounded_while_writers_stay"),
     "skip_announcement_of_cutoffs": (*SCENARIOS, "rise_that_only_two_holders_have_accepted"),
     "skip_policy_check_after_promises": (*SCENARIOS, "rise_whose_prepare_is_delayed"),
 }

@@ -120,6 +120,8 @@ define_timing!(timeout =>
     backlog_period: timeout * 2,
     /// A holder tells its writers to slow down once its uplink needs this long for their last fragments.
     overrun_period: timeout / 3,
+    /// It does the same once its uplink needs this long for its backlog.
+    max_backlog_period: timeout * 3,
     /// How long a write that reaches no spare counts in the backlog.
     backlog_lifetime: timeout * 20,
 

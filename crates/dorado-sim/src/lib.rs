@@ -21,9 +21,10 @@ mod trace;
 mod violation;
 
 pub use checkers::{
-    DescriptorChecker, Fill, SteadyLoad, check_deletion_frees_space, check_full_network,
-    check_history, check_idle_traffic, check_leave, check_loss_recovery, check_recovery,
-    check_repair_under_load, check_repair_without_sources, check_slow_peers, check_spares,
+    DescriptorChecker, Fill, FragmentAccount, FragmentLedger, SteadyLoad,
+    check_deletion_frees_space, check_full_network, check_history, check_idle_traffic, check_leave,
+    check_loss_recovery, check_recovery, check_repair_under_load, check_repair_without_sources,
+    check_slow_peers, check_spares,
 };
 pub use cluster::{
     ClientError, Cluster, ClusterOptions, CounterRace, Counters, CrashKind, PurgeStep, Report,

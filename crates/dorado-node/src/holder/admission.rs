@@ -27,6 +27,9 @@ pub struct AdmissionState {
     next_measurement_time: Instant,
     /// When the uplink would have copied the admitted fragments, if it did nothing else.
     copy_end_time: Instant,
+    /// The backlog of all slots at its last measurement.
+    backlog_bytes: u64,
+    next_backlog_measurement_time: Instant,
     /// The recent requests for admission, oldest first.
     writers: VecDeque<(PeerId, Rectangle, Instant)>,
     refusal_series: Option<RefusalSeries>,
@@ -66,8 +69,8 @@ impl Holder {
     }
 
     /// Refuses a client's fragments if they would take the space of spares or of repair. Returns
-    /// true if fragments arrive faster than the uplink could copy them. Unlike the backlog, that does
-    /// not depend on the state of the spares, so a storm does not cause it.
+    /// true if writers must ask for grants: fragments arrive faster than the uplink could copy them, or
+    /// it would need over `max_backlog_period` for those that no spare has.
     pub fn admit_fragments(
         &self,
         range: &RangeId,
@@ -83,10 +86,25 @@ impl Holder {
         }
         let upload_rate = self.ring.get_uplink_rate().unwrap_or(HOME_UPLOAD_BYTES_PER_SECOND);
         let duration = Duration::from_secs_f64(byte_count as f64 / upload_rate.max(1) as f64);
+        let max_backlog_bytes = upload_rate as f64 * self.timing.max_backlog_period.as_secs_f64();
+        let is_backlog_excessive = self.estimate_backlog_bytes(now) as f64 > max_backlog_bytes;
         let mut state = self.admission.lock();
         state.copy_end_time =
             (state.copy_end_time.max(now) + duration).min(now + 2 * self.timing.overrun_period);
-        Ok(state.copy_end_time > now + self.timing.overrun_period)
+        Ok(is_backlog_excessive || state.copy_end_time > now + self.timing.overrun_period)
+    }
+
+    /// Returns the backlog of all slots. A measurement visits every write in it, so it is reused.
+    fn estimate_backlog_bytes(&self, now: Instant) -> u64 {
+        let mut state = self.admission.lock();
+        if now < state.next_backlog_measurement_time {
+            return state.backlog_bytes;
+        }
+        state.next_backlog_measurement_time = now + self.timing.admission_lifetime;
+        drop(state);
+        let (backlog_bytes, _) = self.measure_spare_backlog(&Rectangle::default());
+        self.admission.lock().backlog_bytes = backlog_bytes;
+        backlog_bytes
     }
 
     fn check_client_space(

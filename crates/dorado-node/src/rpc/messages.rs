@@ -658,7 +658,8 @@ pub struct FetchShares {
 pub struct StoreReply {
     /// A promise for each key, or `None` if the holder lacks a fragment or a proof that was left out.
     pub promises: Option<Vec<KeyPromise>>,
-    /// True if fragments reach the holder faster than its uplink can copy them to spares.
+    /// True if fragments reach the holder faster than its uplink can copy them to spares, or its backlog
+    /// is far beyond its limit.
     pub is_overrun: bool,
 }
 

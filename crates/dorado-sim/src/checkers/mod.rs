@@ -4,6 +4,7 @@ mod archives;
 mod conditions;
 mod descriptors;
 mod durability;
+mod fragments;
 mod full_network;
 mod linearizability;
 mod loss;
@@ -19,7 +20,10 @@ use std::collections::BTreeMap;
 
 pub use descriptors::DescriptorChecker;
 use dorado_core::Key;
-pub(crate) use durability::{check_durable_fragments, check_store_opens, read_stored_row};
+pub(crate) use durability::{
+    check_durable_fragments, check_store_opens, read_stored_row, read_stored_rows,
+};
+pub use fragments::{FragmentAccount, FragmentLedger};
 pub use full_network::{Fill, check_deletion_frees_space, check_full_network};
 use linearizability::{KeyHistory, Observation};
 pub use loss::check_loss_recovery;

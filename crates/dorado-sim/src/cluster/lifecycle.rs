@@ -1,15 +1,15 @@
 //! Starting and crashing peers, changing their disks, and initializing the network.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use dorado_core::{PeerId, row::RowState};
+use dorado_core::{Key, PeerId, row::RowState};
 use dorado_node::{Environment, Node, NodeConfig};
 use dorado_storage::{File, FileSystem, MemoryFileSystem, StoreError};
 
 use super::{Cluster, Peer};
 use crate::{
     LinkOptions, Process, ProcessOptions, Random, Slowness, Violation, ViolationKind,
-    checkers::{check_store_opens, read_stored_row},
+    checkers::{check_store_opens, read_stored_row, read_stored_rows},
     network::get_host_address,
 };
 
@@ -275,6 +275,11 @@ impl Cluster {
     /// Returns the row of `key` that a power loss now would leave on the uncorrupted disk of `peer`.
     pub fn read_durable_row(&self, peer: usize, key: &[u8]) -> RowState {
         read_stored_row(self.snapshot_disk(peer), key).expect("an uncorrupted store opens")
+    }
+
+    /// Returns every such row.
+    pub fn read_durable_rows(&self, peer: usize) -> BTreeMap<Key, RowState> {
+        read_stored_rows(self.snapshot_disk(peer)).expect("an uncorrupted store opens")
     }
 
     /// Kills `peer` and gives it `disk`: an empty one, or an earlier snapshot. It keeps its id.

@@ -150,6 +150,43 @@ fn station_keeps_writing_through_a_peer_whose_bulk_load_is_backlogged() {
 
 const UPLINK_BYTES_PER_SECOND: u64 = 100_000;
 
+/// Together the writers use 40% of a holder's uplink, and none exceeds the allowance of its peer.
+#[test]
+fn backlog_stays_bounded_while_writers_stay_within_their_allowances() {
+    let configure_node = build_options(1000).configure_node;
+    let options = ClusterOptions {
+        durability_check_share: 0.0,
+        configure_node: Arc::new(move |config| {
+            configure_node(config);
+            config.upload_bytes_per_second = Some(UPLINK_BYTES_PER_SECOND);
+        }),
+        ..ClusterOptions::default()
+    };
+    run_script(options, async |cluster| {
+        cluster.start_network(28).await.unwrap();
+        wait_for_spare_count(cluster, SLOT_COUNT).await;
+        wait_until_stable(cluster).await;
+        let fault = block_spare_updates(cluster);
+        let end_time = cluster.get_time() + 20 * FAILURE_TIMEOUT;
+        let count_stored_values = async |writer: usize| {
+            let mut value_count = 0;
+            while cluster.get_time() < end_time {
+                let write = build_large_write(cluster, &writer.to_string(), value_count);
+                let interval = cluster.sleep(Duration::from_secs(1));
+                match futures::join!(cluster.write(writer, write), interval).0 {
+                    Ok(_) => value_count += 1,
+                    Err(error) => assert_eq!(error, RequestError::Backlogged.into()),
+                }
+            }
+            value_count as u64
+        };
+        let value_count: u64 = join_all((0..4).map(count_stored_values)).await.iter().sum();
+        let backlog_seconds = value_count * 10_000 / UPLINK_BYTES_PER_SECOND;
+        assert!(backlog_seconds < 15, "a holder needs {backlog_seconds} s to update its spare");
+        cluster.get_network().remove_fault(fault);
+    });
+}
+
 /// Writes `value_count` values of 100 KB through each of `writer_count` peers with fast links. Returns
 /// the longest time that 14 holders would have needed to update their spares.
 fn measure_backlog_seconds(

@@ -1,6 +1,6 @@
-//! A storm after a bulk load, which lands on the holders of the first range.
+//! A storm during or after a bulk load, which lands on the holders of the first range.
 
-use dorado_sim::LinkOptions;
+use dorado_sim::{FragmentLedger, LinkOptions, Slowness};
 
 use crate::fixture::*;
 
@@ -45,4 +45,68 @@ fn storm_loses_no_value_once_a_bulk_load_has_spread() {
 #[test]
 fn storm_loses_no_value_immediately_after_a_bulk_load() {
     run_storm_after_load(Duration::ZERO);
+}
+
+/// Each writer stays within the allowance of its peer, so none asks for a grant by itself. Together they
+/// send each first holder fragments at 90% of its uplink, which also carries the moves and the repairs.
+#[test]
+fn storm_loses_no_value_during_a_load_within_the_allowances() {
+    const WRITER_COUNT: usize = 9;
+    const UPLINK_BYTES_PER_SECOND: u64 = 100_000;
+    let configure_node = build_options(20).configure_node;
+    let options = ClusterOptions {
+        durability_check_share: 0.0,
+        configure_node: Arc::new(move |config| {
+            configure_node(config);
+            config.upload_bytes_per_second = Some(UPLINK_BYTES_PER_SECOND);
+        }),
+        ..ClusterOptions::default()
+    };
+    run_script(options, async |cluster| {
+        let add_peer = |uplink_bytes_per_second| {
+            cluster.add_peer(LinkOptions { uplink_bytes_per_second, ..Default::default() })
+        };
+        let peers = Vec::from_iter((0..PEER_COUNT).map(|_| add_peer(UPLINK_BYTES_PER_SECOND)));
+        cluster.initialize_network().await.unwrap();
+        let first_holders = cluster.list_holders(KEY.as_bytes());
+        let slowness = Slowness {
+            commit_latency: Duration::from_millis(100),
+            poll_duration: Duration::from_micros(500),
+        };
+        cluster.set_slowness(&peers, slowness);
+        let writers = Vec::from_iter((0..WRITER_COUNT).map(|_| add_peer(100_000_000)));
+        writers.iter().for_each(|writer| _ = block_placement(cluster, *writer));
+        let (ledger, load) =
+            (Arc::new(Mutex::new(FragmentLedger::default())), cluster.create_process());
+        for writer in writers {
+            wait_until_ready(cluster, writer).await;
+            load.as_runtime().spawn(append_values(cluster.clone(), writer, ledger.clone()));
+        }
+        cluster.sleep(15 * FAILURE_TIMEOUT).await;
+        ledger.lock().audit_disks(cluster, &[]).unwrap();
+        for &peer in &first_holders[..DEPARTURE_COUNT] {
+            cluster.crash_peer(peer, CrashKind::Kill);
+            cluster.sleep(Duration::from_secs(4)).await;
+            ledger.lock().audit_disks(cluster, &[peer]).unwrap();
+        }
+        load.kill();
+        cluster.sleep(40 * FAILURE_TIMEOUT).await;
+        let mut ledger = ledger.lock();
+        ledger.audit_disks(cluster, &[]).unwrap();
+        for (key, account) in ledger.list_accounts() {
+            assert_eq!(account.stored_indexes, dorado_core::SlotSet::ALL, "{key:?}: {account:?}");
+        }
+    });
+}
+
+/// Starts a put of 100 KB through `writer` each second, or once the last one has ended.
+async fn append_values(cluster: Cluster, writer: usize, ledger: Arc<Mutex<FragmentLedger>>) {
+    for index in 0.. {
+        let key = Key::from(format!("{writer}/{index:04}"));
+        let put = Write { key: key.clone(), value: Some(cluster.generate_value(100_000)) };
+        let interval = cluster.sleep(Duration::from_secs(1));
+        if let (Ok(receipt), ()) = futures::join!(cluster.write(writer, put), interval) {
+            ledger.lock().record_write(key, receipt.version.write_id);
+        }
+    }
 }
