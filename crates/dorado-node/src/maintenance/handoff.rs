@@ -85,6 +85,7 @@ impl Maintenance {
                 return self.restart_range_tasks(&task.range.rectangle);
             }
             if matches!(result, PassResult::Blocked | PassResult::StoreFull) {
+                suspension.record_reports(task, &reports);
                 suspension.wait_until_due(self, task, result).await;
             }
         }

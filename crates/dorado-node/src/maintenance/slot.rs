@@ -77,6 +77,7 @@ impl Maintenance {
             self.sleep_with_jitter(self.timing.repair_interval).await;
             suspension.wait_until_due(self, task, result).await;
             let reports = self.survey_holders(task).await;
+            suspension.record_reports(task, &reports);
             result = self.hand_off_fragments(task, &reports).await;
         }
     }

@@ -9,7 +9,7 @@ use dorado_core::{
     Contact, Incarnation,
     region::Role,
     row::RegionSummary,
-    survey::{FillState, HolderReport},
+    survey::{FillState, HolderReport, Reports},
     timing::Timing,
 };
 
@@ -46,6 +46,7 @@ struct HolderState {
 #[derive(PartialEq, Eq)]
 struct Observation {
     holders: Vec<HolderState>,
+    is_healthy: bool,
     earlier_holders: Vec<(Contact, Incarnation)>,
 }
 
@@ -78,9 +79,17 @@ impl Suspension {
     /// Returns the present and earlier holders that answered the last observation. The return of any
     /// other ends a suspension.
     pub fn list_answering_peers(&self) -> Option<Vec<Contact>> {
-        let Observation { holders, earlier_holders } = self.observation.as_ref()?;
+        let Observation { holders, earlier_holders, .. } = self.observation.as_ref()?;
         let present = holders.iter().map(|holder| holder.contact);
         Some(present.chain(earlier_holders.iter().map(|(contact, _)| *contact)).collect())
+    }
+
+    /// Records the `reports` of a pass that surveys the holders itself. They may differ from the
+    /// observations both before and after it.
+    pub fn record_reports(&mut self, task: &RangeTask, reports: &Reports) {
+        if let Some(Observation { earlier_holders, .. }) = self.observation.take() {
+            self.observation = Some(self.build_observation(task, reports, earlier_holders));
+        }
     }
 
     /// Completes once another pass is useful after one that ended with `last_result`.
@@ -121,7 +130,17 @@ impl Suspension {
         let earlier_contacts = descriptor.list_fragment_sources().map(|holder| holder.contact);
         let probes = maintenance.ring.probe_candidates(earlier_contacts.collect()).await;
         let reports = maintenance.survey_holders(task).await;
-        let summarize_report = |contact, report: HolderReport| HolderState {
+        let earlier_holders = probes.into_iter().map(|(contact, load)| (contact, load.incarnation));
+        self.build_observation(task, &reports, earlier_holders.collect())
+    }
+
+    fn build_observation(
+        &self,
+        task: &RangeTask,
+        reports: &Reports,
+        earlier_holders: Vec<(Contact, Incarnation)>,
+    ) -> Observation {
+        let summarize_report = |contact, report: &HolderReport| HolderState {
             contact,
             role: report.role,
             incarnation: report.load.incarnation,
@@ -131,9 +150,12 @@ impl Suspension {
                 / SPACE_UNIT_BYTES,
             watched_total: (self.select_total)(&report.summary),
         };
-        let holders = (descriptor.slots.iter().zip(reports.0))
-            .filter_map(|(slot, report)| Some(summarize_report(slot.contact, report?)));
-        let earlier_holders = probes.into_iter().map(|(contact, load)| (contact, load.incarnation));
-        Observation { holders: holders.collect(), earlier_holders: earlier_holders.collect() }
+        let holders = (task.route.descriptor.slots.iter().zip(&reports.0))
+            .filter_map(|(slot, report)| Some(summarize_report(slot.contact, report.as_ref()?)));
+        Observation {
+            holders: holders.collect(),
+            is_healthy: reports.is_healthy(),
+            earlier_holders,
+        }
     }
 }

@@ -19,7 +19,7 @@ pub struct FragmentLedger {
 pub struct FragmentAccount {
     /// The indexes on running peers at the last audit.
     pub stored_indexes: SlotSet,
-    /// For each destroyed peer that had the last copy of an index, how many indexes were left.
+    /// For each audit at which a destroyed peer had the last copy of an index, how many were left.
     pub remaining_counts: Vec<usize>,
 }
 

@@ -324,3 +324,31 @@ fn new_holder_does_not_wait_for_a_slow_earlier_holder() {
         assert!(is_complete(new_holder), "repair waits for a slow earlier holder");
     });
 }
+
+/// A pass that lacks the receiver's report deletes nothing. The surveys before and after it have that
+/// report, so they show no change for which the handoff could wait.
+#[test]
+fn handoff_resumes_although_only_its_own_surveys_have_missed_the_receiver() {
+    run_on_range_without_spares(15, async |cluster, holders, outsiders| {
+        let (former, receiver) = (holders[5], outsiders[0]);
+        put_value(cluster, receiver, KEY).await;
+        block_placement(cluster, former);
+        let isolation = isolate_peers(cluster, &[former]);
+        wait_until_replaced(cluster, former).await;
+        wait_until_stable(cluster).await;
+        let epoch = get_descriptor(cluster).epoch;
+        let mut survey_count = 0;
+        cluster.get_network().add_filter(move |message| match message.decode_request() {
+            Some(Request::Range(range, RangeRequest::Survey(_)))
+                if (message.source, message.target, range.epoch) == (former, receiver, epoch) =>
+            {
+                survey_count += 1;
+                if matches!(survey_count, 1 | 3) { Verdict::Reset } else { Verdict::Deliver }
+            }
+            _ => Verdict::Deliver,
+        });
+        cluster.get_network().remove_fault(isolation);
+        let has_left = || cluster.read_durable_row(former, KEY.as_bytes()) == Default::default();
+        assert!(cluster.wait_until(100 * FAILURE_TIMEOUT, has_left).await, "p{former} has its row");
+    });
+}
