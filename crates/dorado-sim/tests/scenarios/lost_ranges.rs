@@ -2,22 +2,8 @@
 
 use crate::fixture::*;
 
-/// With this seed, the scan takes 17.9 s, which exceeds its limit.
-const SLOW_SCAN_SEED: u64 = 14;
-
 #[test]
 fn scan_does_not_wait_for_each_damaged_range_in_turn() {
-    assert_damaged_ranges_overlap();
-}
-
-#[test]
-#[should_panic(expected = "the scan took")]
-fn scan_of_thirty_damaged_ranges_stays_within_its_limit() {
-    pin_seed(SLOW_SCAN_SEED);
-    assert_damaged_ranges_overlap();
-}
-
-fn assert_damaged_ranges_overlap() {
     let mut options = disable_spares(build_options(8));
     (options.request_timeout, options.durability_check_share) = (Duration::from_secs(4), 0.0);
     let report = run_scenario(options, async |cluster| {

@@ -8,6 +8,7 @@
 //! return. Keys that cannot be read do not count towards the limit, and there may be any number of
 //! them. So after its first failure the scan reads like one without a limit, and the consumer ends it.
 
+mod damaged_ranges;
 mod next_range;
 mod page_ends;
 mod permits;
@@ -264,26 +265,6 @@ impl Scan {
         }
     }
 
-    /// Returns the known ranges of `unread`, if it has several and the scan has had a failure. A stale
-    /// descriptor covers many ranges, and each damaged one takes seconds.
-    ///
-    /// It waits until `pages` has room or the scan has a failure. A piece of another part always waits for
-    /// room, which bounds the number of tasks.
-    async fn divide_after_failure(
-        &self,
-        unread: &KeyInterval,
-        is_piece: bool,
-        pages: &Sender<RecordPage>,
-    ) -> Option<Vec<KeyInterval>> {
-        let mut failures = self.has_failure.subscribe();
-        let failure = failures.wait_for(|has_failure| *has_failure && !is_piece).map(drop);
-        select(pin!(pages.reserve().map(drop)), pin!(failure)).await;
-        self.has_failure.borrow().then_some(())?;
-        let directory = self.coordinator.ring.get_directory();
-        Some(directory.divide_at_ranges(unread, self.request.direction))
-            .filter(|parts| parts.len() > 1)
-    }
-
     /// Sends the pages of `part`. With a `limit` it stops at a failure, and returns the unread keys.
     async fn read_part(
         self: &Arc<Self>,
@@ -305,8 +286,7 @@ impl Scan {
                 && let Some(parts) = self.divide_after_failure(unread, is_piece, pages).await
             {
                 drop(merge);
-                let create_progress = || self.create_progress();
-                self.read_ahead(parts, MAX_READ_AHEAD_RANGE_COUNT, pages, create_progress).await;
+                self.read_damaged_ranges(parts, pages).await;
                 return None;
             }
             let Ok(permit) = pages.reserve().await else { break };
@@ -355,7 +335,17 @@ impl Scan {
                 }
                 _ => {
                     next_range = None;
-                    self.run_reads(&mut merge, reads, unsent, keys_only, &progress).await
+                    let read = self.run_reads(&mut merge, reads, unsent, keys_only, &progress);
+                    let division = self.wait_for_division(unsent, limit).map(Err);
+                    let result = select(pin!(read.map(Ok)), pin!(division)).await.factor_first().0;
+                    match result {
+                        Ok(page) => page,
+                        Err(parts) => {
+                            drop((permit, merge));
+                            self.read_damaged_ranges(parts, pages).await;
+                            return None;
+                        }
+                    }
                 }
             };
             if let Some(page) = page {
