@@ -278,3 +278,27 @@ fn coordinator_on_a_saturated_machine_refuses_without_calls_while_repair_continu
         assert_eq!(get_version(cluster, peer).await, Ok(Some(version)));
     });
 }
+
+/// Each wake-up of the coordinator is a whole timeout late, as on a starved CPU.
+#[test]
+#[should_panic(expected = "the put took")]
+fn put_ends_near_its_timeout_although_its_coordinator_is_starved() {
+    run_on_range(14, async |cluster, holders, _| {
+        put_value(cluster, holders[0], KEY).await;
+        holders[9..].iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::PowerLoss));
+        let (process, timeout) =
+            (cluster.get_process(holders[0]).unwrap(), cluster.get_options().request_timeout);
+        let put = cluster.write(holders[0], build_put(cluster, KEY));
+        let starve_coordinator = async {
+            for _ in 0..4 {
+                cluster.sleep(Duration::from_millis(1)).await;
+                process.pause();
+                cluster.sleep(timeout).await;
+                process.resume();
+            }
+        };
+        let first = futures::future::select(Box::pin(put), Box::pin(starve_coordinator)).await;
+        let has_ended = matches!(first, futures::future::Either::Left(_));
+        assert!(has_ended, "the put took 4 timeouts");
+    });
+}
