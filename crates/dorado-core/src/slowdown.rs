@@ -15,6 +15,8 @@ use crate::{PeerId, timing::Timing};
 /// The timers whose lag is remembered. There is one for each round of gossip.
 const LAG_SAMPLE_COUNT: usize = 12;
 const MAX_SLOWDOWN: f64 = 20.0;
+/// The slowdown at a contention of 1. It grows with the square, so one under 0.3 has no effect.
+const FULL_CONTENTION_SLOWDOWN: f64 = 10.0;
 
 /// The recent late answers of one peer.
 struct LateAnswer {
@@ -38,10 +40,16 @@ impl SlowdownMeter {
         SlowdownMeter { timing, lag_samples, slowdown: 1.0, late_answers }
     }
 
-    /// Records that a timer for `deadline` has fired at `now`.
-    pub fn handle_timer(&mut self, deadline: Duration, now: Duration) {
+    /// Records that a timer for `deadline` has fired at `now`, at this peer's
+    /// [`contention`](crate::overload::ContentionMeter). Among many short time slices, a timer waits for only
+    /// one, but a call for several at each end.
+    pub fn handle_timer(&mut self, deadline: Duration, contention: f64, now: Duration) {
+        let contention_lag = self
+            .timing
+            .max_ordinary_lag
+            .mul_f64(FULL_CONTENTION_SLOWDOWN * contention * contention);
         self.lag_samples.truncate(LAG_SAMPLE_COUNT - 1);
-        self.lag_samples.push_front(now.saturating_sub(deadline));
+        self.lag_samples.push_front(now.saturating_sub(deadline).max(contention_lag));
         let mut lags = Vec::from(self.lag_samples.clone());
         lags.sort_unstable();
         // A pause of the process, or a jump of its clock, makes only one timer late.
@@ -96,12 +104,21 @@ mod tests {
     #[test]
     fn only_repeated_lag_extends_timeouts_and_only_while_it_lasts() {
         let mut meter = create_meter();
-        meter.handle_timer(Duration::ZERO, 100 * TIMEOUT);
+        meter.handle_timer(Duration::ZERO, 0.0, 100 * TIMEOUT);
         assert_eq!(meter.extend_timeout(TIMEOUT, []), TIMEOUT);
-        meter.handle_timer(Duration::ZERO, TIMEOUT / 2);
+        meter.handle_timer(Duration::ZERO, 0.0, TIMEOUT / 2);
         assert_eq!(meter.extend_timeout(TIMEOUT, []), 10 * TIMEOUT);
-        (0..LAG_SAMPLE_COUNT).for_each(|_| meter.handle_timer(TIMEOUT, TIMEOUT));
+        (0..LAG_SAMPLE_COUNT).for_each(|_| meter.handle_timer(TIMEOUT, 0.0, TIMEOUT));
         assert_eq!(meter.extend_timeout(TIMEOUT, []), TIMEOUT);
+    }
+
+    #[test]
+    fn contention_extends_timeouts_although_the_timers_are_punctual() {
+        let mut meter = create_meter();
+        for (contention, expected_slowdown) in [(0.3, 1.0), (0.5, 2.5)] {
+            (0..2).for_each(|_| meter.handle_timer(TIMEOUT, contention, TIMEOUT));
+            assert_eq!(meter.get_slowdown(), expected_slowdown);
+        }
     }
 
     #[test]
@@ -112,7 +129,7 @@ mod tests {
         assert_eq!(meter.extend_timeout(TIMEOUT, [other_peer, slow_peer]), 4 * TIMEOUT);
         assert_eq!(meter.extend_timeout(TIMEOUT, [other_peer]), TIMEOUT);
         let expiry_time = TIMEOUT + meter.timing.late_answer_retention;
-        meter.handle_timer(expiry_time, expiry_time);
+        meter.handle_timer(expiry_time, 0.0, expiry_time);
         assert_eq!(meter.extend_timeout(TIMEOUT, [slow_peer]), TIMEOUT);
     }
 }

@@ -59,6 +59,12 @@ impl ContentionMeter {
         }
     }
 
+    /// Returns the contention, from 0 to 1.
+    pub fn get_contention(&self) -> f64 {
+        let wait_ratio = self.wait_fraction / self.run_fraction.max(f64::MIN_POSITIVE);
+        self.wait_fraction.min(wait_ratio / FULL_WAIT_RATIO).min(1.0)
+    }
+
     /// Fails if a new request is refused. `get_request_age` returns for how long the
     /// oldest request has been running, so a client that sends one at a time cannot start the shedding.
     pub fn admit_request(
@@ -67,8 +73,7 @@ impl ContentionMeter {
         get_request_age: impl FnOnce() -> Duration,
         now: Duration,
     ) -> Result<(), Overload> {
-        let wait_ratio = self.wait_fraction / self.run_fraction.max(f64::MIN_POSITIVE);
-        let contention = self.wait_fraction.min(wait_ratio / FULL_WAIT_RATIO);
+        let contention = self.get_contention();
         let is_shedding = match now < self.shedding_end {
             true => contention >= MAX_CONTENTION / 2.0,
             false => contention >= START_CONTENTION && get_request_age() >= MIN_REQUEST_AGE,

@@ -9,8 +9,7 @@ use std::{
 };
 
 use dorado_core::overload::{
-    ContentionMeter, CpuTimes, LinkState, Overload, Priority, Scheduler, TICK_INTERVAL, WorkId,
-    WorkRequest,
+    LinkState, Overload, Priority, Scheduler, TICK_INTERVAL, WorkId, WorkRequest,
 };
 use dorado_net::{Progress, TrafficClass};
 use dorado_runtime::Instant;
@@ -40,7 +39,6 @@ impl Transfers {
 #[derive(Default)]
 struct State {
     scheduler: Scheduler,
-    contention: ContentionMeter,
     waiters: BTreeMap<WorkId, oneshot::Sender<Result<(), Overload>>>,
     transfers: BTreeMap<WorkId, Transfers>,
     is_ticking: bool,
@@ -86,14 +84,11 @@ impl WorkQueues {
 
     /// Refuses a part of the requests while this peer's machine is saturated.
     fn check_contention(&self) -> Result<(), Overload> {
-        let read_times = || {
-            let (run_time, wait_time) = self.rpc.runtime.read_cpu_times()?;
-            Some(CpuTimes { run_time, wait_time })
-        };
-        self.update_state(|State { scheduler, contention, refusal_count, .. }, now| {
-            contention.update_means(read_times, now);
+        self.rpc.measure_contention();
+        self.update_state(|State { scheduler, refusal_count, .. }, now| {
             let get_request_age = || scheduler.get_request_age(now);
-            let result = contention.admit_request(|| self.choose_priority(), get_request_age, now);
+            let mut meter = self.rpc.contention_meter.lock();
+            let result = meter.admit_request(|| self.choose_priority(), get_request_age, now);
             result.inspect_err(|_| *refusal_count += 1)
         })
     }

@@ -87,8 +87,8 @@ pub struct Round<'a, M: Message> {
     answer_times: AnswerTimes,
     /// When the stall timer is due.
     stall_time: Instant,
-    /// True once that timer has been due.
-    has_stalled: bool,
+    /// How often that timer has been due.
+    stall_count: u32,
     /// The start of a pause of this process, for each slot whose answer may have arrived during it.
     pause_times: AnswerTimes,
     /// The age up to which an answer counts as recent.
@@ -136,7 +136,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             answered: SlotSet::EMPTY,
             answer_times: [None; SLOT_COUNT],
             stall_time: ring.runtime.now(),
-            has_stalled: false,
+            stall_count: 0,
             pause_times: [None; SLOT_COUNT],
             max_answer_age: ring.timing.max_answer_age,
             failed: SlotSet::EMPTY,
@@ -333,7 +333,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
                 Wakeup::Redirect => self.check_route()?,
                 Wakeup::Stall => {
                     self.start_stall_timer();
-                    self.has_stalled = true;
+                    self.stall_count += 1;
                     if self.operation.has_competing_write() {
                         self.report_blocking_reason();
                     }
@@ -343,7 +343,10 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
                     // So would congested ones, and searches by all their clients would add to the congestion.
                     let responsive =
                         self.ring.get_responsive_slots(&self.route.descriptor) - self.failed;
-                    if (self.answered | responsive).len() < PAXOS_QUORUM {
+                    // A search that finds nothing takes dozens of dials, so a peer that lacks CPU time waits longer.
+                    let is_due =
+                        f64::from(self.stall_count) >= self.ring.rpc.get_slowdown().floor();
+                    if is_due && (self.answered | responsive).len() < PAXOS_QUORUM {
                         self.ring.start_refresh(self.route);
                     }
                 }
@@ -533,7 +536,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         }
         // A proposer that other writers delay is nearly always within a round, whose holders are not the cause.
         let refusal_count = (self.failed | (self.overloaded - self.answered)).len();
-        let is_blocked = self.has_stalled || SLOT_COUNT - refusal_count < self.required_count;
+        let is_blocked = self.stall_count > 0 || SLOT_COUNT - refusal_count < self.required_count;
         if (self.has_quorum() || !is_blocked) && self.operation.has_competing_write() {
             return;
         }

@@ -342,7 +342,7 @@ impl Ring {
             let interval = runtime.add_jitter(tick_interval);
             let deadline = runtime.now() + interval;
             runtime.run_with_timeout(interval, finish_exchanges).await;
-            gossiper.ring.rpc.slowdown_meter.lock().handle_timer(deadline, runtime.now());
+            gossiper.ring.rpc.record_timer_lag(deadline);
         }
     }
 

@@ -22,7 +22,11 @@ use std::{
 
 use bytes::Bytes;
 use dorado_core::{
-    Contact, PeerId, peer_health::PeerHealth, slowdown::SlowdownMeter, timing::Timing,
+    Contact, PeerId,
+    overload::{ContentionMeter, CpuTimes},
+    peer_health::PeerHealth,
+    slowdown::SlowdownMeter,
+    timing::Timing,
 };
 use dorado_net::{
     CallError, KeyId, PathKind, REVOKED_REASON, ResponseEncoder, RevocationSet, TrafficCounters,
@@ -56,6 +60,8 @@ pub struct Rpc {
     /// No other lock is taken while it is locked.
     pub slowdown_meter: Mutex<SlowdownMeter>,
     pub forwarding: forwarding::Forwarding,
+    /// No other lock is taken while it is locked.
+    pub contention_meter: Mutex<ContentionMeter>,
     transport: Arc<dyn Transport>,
     health: Mutex<PeerHealth>,
     revocation_refusal: Mutex<Option<(SocketAddr, CallError, u64)>>,
@@ -78,6 +84,7 @@ impl Rpc {
             health: Mutex::new(PeerHealth::new(timing.clone())),
             sent_bytes: Default::default(),
             forwarding: forwarding::Forwarding::new(environment.runtime.get_unix_time()),
+            contention_meter: Mutex::default(),
             slowdown_meter: Mutex::new(SlowdownMeter::new(timing.clone())),
             revocation_refusal: Mutex::default(),
             revocations,
@@ -102,6 +109,23 @@ impl Rpc {
                 local_peer.handle_new_suspect(suspect);
             }
         }
+    }
+
+    /// Returns the recent contention for the CPU, after a new sample if one is due.
+    pub fn measure_contention(&self) -> f64 {
+        let read_times = || {
+            let (run_time, wait_time) = self.runtime.read_cpu_times()?;
+            Some(CpuTimes { run_time, wait_time })
+        };
+        let mut meter = self.contention_meter.lock();
+        meter.update_means(read_times, self.runtime.now());
+        meter.get_contention()
+    }
+
+    /// Records that a periodic timer for `deadline` has just fired.
+    pub fn record_timer_lag(&self, deadline: Instant) {
+        let contention = self.measure_contention();
+        self.slowdown_meter.lock().handle_timer(deadline, contention, self.runtime.now());
     }
 
     /// Returns the factor by which this peer's lag extends its timeouts. It is 1 without lag.
