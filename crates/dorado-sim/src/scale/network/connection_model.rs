@@ -18,10 +18,8 @@ pub struct ConnectionModel {
     /// The same for a destination behind a NAT and a reachable dialler, once the dialler is
     /// connected to the destination's relay.
     pub dial_back_round_trips: f64,
-    /// The same for two peers behind NATs, until the request leaves on a punched path.
-    pub hole_punching_round_trips: f64,
-    /// The same for two peers whose packets stay on the relayed path.
-    pub relayed_round_trips: f64,
+    /// The same for two peers behind NATs, whose request then takes a punched or a relayed path.
+    pub introduction_round_trips: f64,
     /// The bytes that each end sends in a handshake.
     pub handshake_bytes: usize,
     /// The delay after a lost packet of a handshake, for which no round trip is known yet.
@@ -44,8 +42,7 @@ impl ConnectionModel {
     pub const TCP: ConnectionModel = ConnectionModel {
         handshake_round_trips: 2.0,
         dial_back_round_trips: 3.5,
-        hole_punching_round_trips: 7.0,
-        relayed_round_trips: 6.0,
+        introduction_round_trips: 2.0,
         handshake_bytes: 1500,
         initial_retransmission_timeout: Duration::from_secs(1),
         packet_payload_bytes: 1448,

@@ -129,10 +129,8 @@ impl Stack<'_> {
             }
             round_trips += if is_reachable(self.index) {
                 model.dial_back_round_trips
-            } else if network.is_relayed(self.index, target) {
-                model.relayed_round_trips
             } else {
-                model.hole_punching_round_trips
+                model.introduction_round_trips
             };
         }
         let loss_probability = TIMED_HANDSHAKE_PACKET_COUNT * network.loss_rate;

@@ -139,13 +139,13 @@ fn responses_share_the_uplink_of_their_sender_and_the_downlink_of_their_receiver
 }
 
 #[test]
-fn first_call_behind_nats_takes_up_to_10_round_trips() {
+fn first_call_behind_nats_takes_up_to_7_round_trips() {
     use Router::{ConeNat, Reachable, SymmetricNat};
     for (dialler, destination, first_round_trips, later_round_trips) in [
         (ConeNat, Reachable, 3.0, 1.0),
         (Reachable, ConeNat, 6.5, 1.0),
-        (ConeNat, ConeNat, 10.0, 1.0),
-        (ConeNat, SymmetricNat, 10.0, 2.0),
+        (ConeNat, ConeNat, 5.0, 1.0),
+        (ConeNat, SymmetricNat, 6.0, 2.0),
     ] {
         let routers = [dialler, Reachable, Reachable, ConeNat, destination];
         let mut simulation = start_hosts(&routers, TransportOptions::default());
