@@ -71,6 +71,10 @@ over 1.4 s.
 With 28 peers, writes at a fifth of the design load and 4 silent departures in 60 s, a run was valid and no scan failed. `nat-faults` recovered from a changed address
 in 5.2 and 5.4 s, against 10.5 s in one run before.
 
+One run on a quiet machine with 32 cores had 70 peers at the design load, on 7f6f7d6f. That commit has the direct start and other work on downlinks, but not the changes
+for the limit. Its 47 cold scans had a median of 912 and a p99 of 1,631, against 1,116 and 1,817 in [scan-overlap.md](scan-overlap.md). So the goal of 1.4 s was missed.
+The slowest scan of all took 3,102 through a reader behind a symmetric NAT, and spent 2,119 of that on connections.
+
 ## What failed
 
 - **Leaving out the direct address after a failure.** iroh remembers every address of an endpoint for 60 s and sends to all of them, so the test of a
