@@ -58,10 +58,19 @@ impl Search {
         (self.asked.len() <= MAX_QUERY_COUNT && self.asked.insert(contact.id)).then_some(contact)
     }
 
-    /// Returns the next peer for which `is_preferred` holds, among those that should have the descriptor.
-    pub fn take_preferred(&mut self, is_preferred: impl Fn(PeerId) -> bool) -> Option<Contact> {
-        let contact = (self.list_nearest().take(PUBLICATION_COUNT))
-            .find(|contact| !self.asked.contains(&contact.id) && is_preferred(contact.id))?;
+    /// Returns the next of the peers that should have the descriptor: the one with the lowest cost, unless
+    /// that is `None`. Among equal ones `seed` decides, so that searches with other seeds ask other peers.
+    pub fn take_cheapest<C: Ord>(
+        &mut self,
+        seed: usize,
+        get_cost: impl Fn(PeerId) -> Option<C>,
+    ) -> Option<Contact> {
+        let nearest = self.list_nearest().take(PUBLICATION_COUNT).enumerate();
+        let unasked = nearest.filter(|(_, contact)| !self.asked.contains(&contact.id));
+        let rank_peer = |(index, contact): (usize, Contact)| {
+            Some(((get_cost(contact.id)?, (index + seed) % PUBLICATION_COUNT), contact))
+        };
+        let (_, contact) = unasked.filter_map(rank_peer).min_by(|a, b| a.0.cmp(&b.0))?;
         (self.asked.len() <= MAX_QUERY_COUNT && self.asked.insert(contact.id)).then_some(contact)
     }
 
@@ -70,5 +79,31 @@ impl Search {
         for record in records.into_iter().take(SEARCH_WIDTH) {
             self.candidates.insert(record.position, record.contact);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Key;
+
+    #[test]
+    fn seeds_spread_over_the_nearest_peers_unless_one_is_cheaper() {
+        let take_first = |seed, cheap_id: Option<PeerId>| {
+            let mut candidates = Ring::default();
+            for index in 0..20 {
+                let contact =
+                    Contact { id: PeerId([index; 16]), address: ([127, 0, 0, 1], 1).into() };
+                candidates.insert(Key::from(&[2 * index][..]), contact);
+            }
+            let target = RingPoint::from_key(&Key::from(&[21][..]));
+            let mut search = Search { target, candidates, asked: BTreeSet::new() };
+            search.take_cheapest(seed, |id| Some(Some(id) != cheap_id)).unwrap().id.0[0]
+        };
+        let list_choices =
+            |cheap_id| BTreeSet::from_iter((0..8).map(|seed| take_first(seed, cheap_id)));
+        assert_eq!(list_choices(None), [9, 10, 11, 12].into());
+        assert_eq!(list_choices(Some(PeerId([12; 16]))), [12].into());
+        assert_eq!(list_choices(Some(PeerId([0; 16]))), list_choices(None));
     }
 }

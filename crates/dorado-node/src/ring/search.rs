@@ -40,13 +40,15 @@ impl Ring {
             (false, 0) => (PUBLICATION_COUNT, CONCURRENT_QUERY_COUNT),
             (false, _) => (0, CONCURRENT_QUERY_COUNT),
         };
-        let is_preferred =
-            |peer| avoids_dials && self.is_connected(peer) && !self.is_suspected(peer);
+        // The dialled one is likely to become the proxy, so callers differ in which they choose.
+        let seed = self.get_id().0[1].into();
+        let get_cost =
+            |peer| (avoids_dials && !self.is_suspected(peer)).then(|| !self.is_connected(peer));
         let mut hop_count = 0;
         while !is_found() {
             while queries.len() < concurrent_count.max(min_count)
                 && let Some(contact) = search
-                    .take_preferred(is_preferred)
+                    .take_cheapest(seed, get_cost)
                     .or_else(|| search.take_next(|peer| self.is_suspected(peer)))
             {
                 let query = self.send_control(contact, lookup.clone());
