@@ -38,6 +38,29 @@ Leads: 200 peers on loopback and 5 cores of a shared machine, data in memory, `s
 
 The first row is near saturation. No request failed in any run. With silent departures, the slowest writes took 0.76 to 0.80 s, which is the timeout for a silent proxy.
 
+### 1,000 processes on a quiet machine with 32 cores
+
+One run each. 9f941323 is the parent of f4e33ca0, which added forwarding.
+
+| Writes enter through | Commit | Dials a second | Peers' cores | Scan p50, p99 | Scans, writes failed |
+| --- | --- | --- | --- | --- | --- |
+| Stations' peers | 9f941323 | 1,600 | 20.4 | 84, 581 ms | None, 9 writes. Invalid for missing fragments. |
+| Stations' peers | f4e33ca0 | 310 | 19.9 | 65, 456 ms | None, 5 writes |
+| Random peers | 9f941323 | 8,900 | 29.5 | Infinite | 57%, 59% |
+| Random peers | f4e33ca0 | 1,900 | 29.3 | Infinite | 63%, 84% |
+| Random peers | 1d213f46, with other changes too | 1,900 | 28.2 | 1.4 s, infinite | 33%, 60% |
+
+**Forwarding removed four fifths of the dials, but not the collapse.** At f4e33ca0 it made the collapse worse. The profile of the last row is flat: system calls have 23% of the machine,
+serving requests 15%, pair keys 3.0%, signatures 2.5% and the dialling side of TLS 1.7%. Writes through stations' peers already keep 73% of this machine busy. Those through random peers add a second hop for each
+message, a lookup, pair keys and the check of a credential, which is more than the rest.
+
+I tested two suspects on 200 to 250 peers:
+
+| Suspect | Measurement | Outcome |
+| --- | --- | --- |
+| Slow proxies make their callers dial after all. | In two overloaded runs of 20 s, 1,226 and 167 calls fell back, where 4,000 to 4,600 writes were offered. With timeouts 6 times as long, 99% of the writes succeeded instead of 57% in one pair of runs, and 65% instead of 90% in the next. Without forwarding 59% did. | The other load on the machine decided these runs. The timeouts stay. |
+| Every cold caller dialled the same nearest peer for its lookup, and then chose it as the proxy. | When callers spread over the 4 nearest, the busiest process had 1.28% of the peers' samples instead of 1.52%, in one run each. | Kept. The runs of 1,000 processes above precede it. |
+
 ## Where it is off
 
 On home links the handshake of QUIC is one round trip. A cold write takes 3 round trips directly, and would take 6 through a proxy: its dial, the keys, and two rounds of 2. A `small` page of 1.25 MB
@@ -50,6 +73,7 @@ What a cold scan on home links could still save is the half round trip of the se
 
 ## Wrong guesses
 
+- I took the handshakes for the whole difference between the two cases of 1,000 processes. The first runs of 200 peers seemed to confirm that, but their load left room.
 - I first forwarded only in a network with more peers than `--max-connections` keeps. But peers on loopback keep 1,638, so the 1,000 processes would never have forwarded. They do not collapse from evictions, but while
   they build a full mesh. The threshold is now at most 128 peers.
 - A single timeout for a forwarded call would have turned every stall of the disks into 14 dials for each write. So a waiting call pings along its path.
@@ -58,6 +82,8 @@ What a cold scan on home links could still save is the half round trip of the se
 
 ## What remains
 
+- Writes through random peers exceed this machine, as above.
+- A forwarded page crosses the network twice, and the proxy does not cancel a call that its caller has dropped. The last row sent about 3 times the bytes of its complete scans.
 - A silent proxy costs its callers 0.75 s, until they suspect it.
 - Each call is forwarded by itself, so the proxy sends up to 13 responses for a round. Answering once would need a second request for the holders beyond the quorum.
 - A request for a new range still dials one peer for its lookup, and the proxy unless that is the same.

@@ -20,5 +20,8 @@ The equivalence holds only within one state of the region. An accept that a hold
 
 Simulated, with syncs of 0.5 to 1.5 s: a scan that starts just after the accept takes under 0.25 s (`scan_does_not_wait_for_the_sync_of_an_append`).
 
+Among the 1,000 processes, a scan's median and p99 went from 65 and 456 ms (f4e33ca0) to 45 and 288 ms (7f6f7d6f), in one run each. Other changes lie between those commits, so that is not this change's own gain.
+The slowest 1% still waited 390 of their 413 ms for responses.
+
 The wait does not vanish. Once the first of the asked holders has synced the entry, the reader must have it chosen, and waits for the ninth. Two seeds of my first test hit that case. So the gain is large
 where syncs end together, and small where their times differ widely.

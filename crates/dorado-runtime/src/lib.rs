@@ -24,7 +24,7 @@ pub trait Runtime: Send + Sync + 'static {
     /// Reads the monotonic clock.
     fn now(&self) -> Instant;
 
-    /// Reads the wall clock, which may be wrong and may jump. It is only for diagnosis. A runtime
+    /// Reads the wall clock, which may be wrong and may jump, so no answer depends on it. A runtime
     /// without one starts in 1970.
     fn get_unix_time(&self) -> Duration {
         self.now()
