@@ -571,15 +571,25 @@ impl BlockSchedule {
         let (slot_index, block_index) =
             (state.source.slot_index, state.requests[index].block_index);
         let byte_count = self.blocks[block_index].byte_count;
-        let is_late = state.get_transfer_start_s(&state.requests[0]) < plan.now_s
-            || state.measure_silence_s(plan.now_s) > MAX_SILENCE_S;
+        let silence_s = state.measure_silence_s(plan.now_s);
+        let is_silent = silence_s > MAX_SILENCE_S;
+        let is_late = is_silent || state.get_transfer_start_s(&state.requests[0]) < plan.now_s;
         if !is_late || byte_count > self.extra_bytes {
             return None;
         }
         plan.awaited_slots[block_index].remove(slot_index);
+        let is_faster = |source_index: usize, hedge_s: f64| {
+            // A measured rate includes bottlenecks that the sources shared, and that are idle by now.
+            let is_latency_bound = is_silent
+                && byte_count <= 2 * BLOCK_BYTES
+                && plan.queues[source_index].byte_count == 0;
+            let latency_s = self.sources[source_index].source.speed.latency.as_secs_f64();
+            (hedge_s - plan.now_s) * HEDGE_FACTOR < completion_s - plan.now_s
+                || is_latency_bound && latency_s * HEDGE_FACTOR < silence_s
+        };
         match self.find_earliest(plan, |other_index| usize::from(other_index == block_index)) {
             Some((request, hedge_s))
-                if (hedge_s - plan.now_s) * HEDGE_FACTOR < completion_s - plan.now_s
+                if is_faster(request.source_index, hedge_s)
                     && plan.queues[request.source_index].byte_count < WINDOW_BYTES
                     && !self.sources[request.source_index].source.is_unlikely[block_index] =>
             {

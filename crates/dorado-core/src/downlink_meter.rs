@@ -16,6 +16,7 @@ const BUSY_FRACTION: f64 = 0.5;
 pub struct DownlinkMeter {
     /// Times and received bytes, oldest first.
     samples: VecDeque<(Duration, u64)>,
+    rate: f64,
     peak_rate: f64,
     is_busy: bool,
 }
@@ -35,8 +36,14 @@ impl DownlinkMeter {
         let rate = received_bytes.saturating_sub(start_bytes) as f64
             / (now - start).max(RATE_WINDOW).as_secs_f64();
         let decay = 0.5f64.powf(elapsed.div_duration_f64(PEAK_HALF_LIFE));
+        self.rate = rate;
         self.peak_rate = rate.max(self.peak_rate * decay);
         self.is_busy = rate > self.peak_rate * BUSY_FRACTION;
         self.is_busy
+    }
+
+    /// Returns the recent rate at the last sample.
+    pub fn get_bytes_per_second(&self) -> f64 {
+        self.rate
     }
 }

@@ -19,6 +19,10 @@ const PACING_GAIN: f64 = 1.33;
 /// The router keeps the order of packets. So once a response has arrived that was due this much
 /// later than another, that one waits for its source or for a retransmission.
 const MAX_REORDERING: Duration = Duration::from_millis(25);
+/// A busy uplink lengthens the round trip, and so the window by this factor.
+const BUSY_UPLINK_FACTOR: f64 = 1.35;
+/// That applies only while the downlink carries less than this fraction of its capacity, and so has no queue.
+const FULL_FRACTION: f64 = 0.9;
 /// A page that has found no room precedes newer ones for this long, unless it asks again.
 const WAITER_LIFETIME: Duration = Duration::from_millis(50);
 
@@ -29,6 +33,10 @@ pub struct DownlinkState {
     pub bytes_per_second: f64,
     /// False if it is mostly idle, and so cannot be the cause of a late response.
     pub is_busy: bool,
+    /// The recent rate of its bytes.
+    pub used_bytes_per_second: f64,
+    /// True if the reader has a backlog to send, which queues its requests in the router.
+    pub is_uplink_busy: bool,
 }
 
 /// Identifies a request in a [`DownlinkWindow`].
@@ -66,7 +74,9 @@ impl DownlinkWindow {
             false => overtaken_time.max(now.saturating_sub(QUEUE_DELAY)),
         };
         self.request_rates.retain(|id, _| id.due_time >= min_due_time);
-        let has_room = self.request_rates.values().sum::<f64>() < link.bytes_per_second
+        let is_full = link.used_bytes_per_second >= FULL_FRACTION * link.bytes_per_second;
+        let factor = if link.is_uplink_busy && !is_full { BUSY_UPLINK_FACTOR } else { 1.0 };
+        let has_room = self.request_rates.values().sum::<f64>() < factor * link.bytes_per_second
             && self.pacing_time < now + MAX_BURST.div_f64(PACING_GAIN);
         self.waiter = (!has_room).then_some((page_start, now));
         has_room

@@ -7,6 +7,7 @@
 //! See `journal/transport-downlink.md`.
 
 use std::{
+    collections::VecDeque,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -36,12 +37,19 @@ const SAMPLE_COUNT: usize = 3;
 /// Fewer may be limited by their own uplinks.
 const DECAY: f64 = 0.97;
 const MIN_SENDER_COUNT: usize = 5;
+/// The estimate is at most this multiple of the median of so many samples. An overflow is followed by
+/// the bursts of many retransmissions, which would raise the estimate and cause the next overflow.
+const MAX_MEDIAN_FACTOR: f64 = 1.15;
+const HISTORY_COUNT: usize = 64;
 
 /// The estimator, with no clock. Rates are in bytes per second.
 struct ArrivalMeter {
     limit: f64,
     estimate: f64,
     samples: [f64; SAMPLE_COUNT],
+    /// The latest samples with `MIN_SENDER_COUNT` senders, or above `max_estimate`.
+    history: VecDeque<f64>,
+    max_estimate: f64,
     sample_started_at: Instant,
     sample_bytes: usize,
     last_arrival_at: Instant,
@@ -56,6 +64,8 @@ impl ArrivalMeter {
             limit,
             estimate: limit.min(INITIAL_BYTES_PER_SECOND),
             samples: [0.0; SAMPLE_COUNT],
+            history: VecDeque::new(),
+            max_estimate: limit,
             sample_started_at: now,
             sample_bytes: 0,
             last_arrival_at: now,
@@ -87,8 +97,24 @@ impl ArrivalMeter {
         (self.sample_started_at, self.sample_bytes) = (now, 0);
         let rate = self.samples.into_iter().fold(self.limit, f64::min);
         let decay = if sender_count >= MIN_SENDER_COUNT && rate > 0.0 { DECAY } else { 1.0 };
-        self.estimate = rate.max(decay * self.estimate);
+        if sender_count >= MIN_SENDER_COUNT || rate > self.max_estimate {
+            self.record_history(self.samples[0]);
+        }
+        self.estimate = rate.max(decay * self.estimate).min(self.max_estimate);
         tracing::trace!(self.estimate, rate, sender_count, "sampled the downlink");
+    }
+
+    fn record_history(&mut self, rate: f64) {
+        if self.history.len() == HISTORY_COUNT {
+            self.history.pop_front();
+        }
+        self.history.push_back(rate);
+        if self.history.len() >= HISTORY_COUNT / 2 {
+            let mut rates = Vec::from(self.history.clone());
+            let (_, median, _) =
+                rates.select_nth_unstable_by(self.history.len() / 2, f64::total_cmp);
+            self.max_estimate = *median * MAX_MEDIAN_FACTOR;
+        }
     }
 }
 
@@ -194,6 +220,14 @@ mod tests {
             meter.record_arrival(1250, 11, now);
         }
         assert!(meter.estimate < 1.01 * INITIAL_BYTES_PER_SECOND, "{}", meter.estimate);
+    }
+
+    #[test]
+    fn bursts_raise_the_estimate_of_a_known_link_only_if_they_last() {
+        let meter = &mut ArrivalMeter::new(LIMIT, Instant::now());
+        receive_burst(meter, 2_000_000, INITIAL_BYTES_PER_SECOND, 11);
+        assert_eq!(receive_burst(meter, 600_000, LIMIT, 11), 29);
+        assert_eq!(receive_burst(meter, 2_000_000, LIMIT, 1), 100);
     }
 
     #[tokio::test]

@@ -171,6 +171,7 @@ fn silent_source_is_hedged_once_it_has_taken_much_longer_than_another_would() {
     };
     let mut sources = Vec::from_iter((0..11).map(create_source));
     sources[9].speed.latency -= LATENCY;
+    sources[10].speed.bytes_per_second = 50_000.0;
     let mut schedule = BlockSchedule::new(vec![create_demand(10)], sources);
     let create_request = |source_index| BlockRequest { source_index, block_index: 0 };
     schedule.poll_requests(Duration::ZERO, SLOW_DOWNLINK, |_| true);

@@ -4,7 +4,12 @@ use std::time::Duration;
 
 use dorado_core::downlink_window::{DownlinkState, DownlinkWindow, RequestId};
 
-const LINK: DownlinkState = DownlinkState { bytes_per_second: 3_125_000.0, is_busy: true };
+const LINK: DownlinkState = DownlinkState {
+    bytes_per_second: 3_125_000.0,
+    is_busy: true,
+    used_bytes_per_second: 3_125_000.0,
+    is_uplink_busy: false,
+};
 const LATENCY: Duration = Duration::from_millis(80);
 const RESPONSE_BYTES: usize = 25_000;
 const TRANSFER_TIME: Duration = Duration::from_millis(8);
@@ -59,6 +64,19 @@ fn silent_sources_leave_the_window_once_overtaken_or_once_the_link_is_idle() {
     let mut window = DownlinkWindow::default();
     fill_window(&mut window);
     assert!(window.poll_room(START, DownlinkState { is_busy: false, ..LINK }, to_time(200)));
+}
+
+#[test]
+fn busy_uplink_widens_the_window_only_while_the_downlink_has_room() {
+    let mut window = DownlinkWindow::default();
+    fill_window(&mut window);
+    let link = DownlinkState { is_uplink_busy: true, ..LINK };
+    assert!(!window.poll_room(START, link, to_time(100)));
+    assert!(window.poll_room(
+        START,
+        DownlinkState { used_bytes_per_second: 2e6, ..link },
+        to_time(100)
+    ));
 }
 
 #[test]

@@ -14,7 +14,7 @@ use dorado_core::{
     quorum::SLOT_COUNT,
     referral::Referral,
 };
-use dorado_net::{PathKind, TrafficClass};
+use dorado_net::{CHUNK_BYTES, PathKind, TrafficClass};
 use dorado_runtime::Instant;
 use parking_lot::Mutex;
 
@@ -159,9 +159,14 @@ impl SourceSpeeds {
     pub(super) fn measure_downlink(&self, ring: &Ring) -> (Option<DownlinkState>, bool) {
         let counters = ring.rpc.get_traffic_counters();
         let received_bytes = counters.received_bytes[TrafficClass::Foreground.get_counter_index()];
-        let is_busy = self.downlink.lock().record_sample(ring.runtime.now(), received_bytes);
-        let create_state =
-            |rate: u64| DownlinkState { bytes_per_second: rate.max(1) as f64, is_busy };
+        let meter = &mut *self.downlink.lock();
+        let is_busy = meter.record_sample(ring.runtime.now(), received_bytes);
+        let create_state = |rate: u64| DownlinkState {
+            bytes_per_second: rate.max(1) as f64,
+            is_busy,
+            used_bytes_per_second: meter.get_bytes_per_second(),
+            is_uplink_busy: counters.queued_bytes > CHUNK_BYTES as u64,
+        };
         (counters.downlink_bytes_per_second.map(create_state), is_busy)
     }
 
