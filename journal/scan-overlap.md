@@ -56,6 +56,8 @@ With seed 2, `large` had a p99 of 3,975 ms without it beside a second run, and 2
 
 ## What remains
 
+The last two rows are the subject of [a later entry](slow-downlinks.md).
+
 | Obstacle | Measurement |
 | --- | --- |
 | Holes are punched late, so a cold scan's blocks start relayed | Most holes opened 400 to 900 ms after the dial had ended (leads). The first answer takes 160 ms. The offer and its reply could carry both UDP addresses. |
