@@ -42,4 +42,46 @@ that within a second, without a message. So the coordinator refuses a fraction o
 | Holders refuse | 8.1% | 23% | 0.24 |
 | Coordinators also shed | 34.8% | 32% | 1.04 |
 
-The design load itself nearly saturates these cores. With shedding, no admitted request failed except those of the killed peer, and the median scan took 0.37 s instead of 6.5 s.
+The design load itself nearly saturated these cores. With shedding, no admitted request failed except those of the killed peer, and the median scan took 0.37 s instead of 6.5 s.
+
+With [forwarded calls](../docs/design/forwarding.md), the highest valid load that was tried is 1.6, with 225 writes/s. Five runs at 3 times the load gave 211, 167, 182, 146 and 179 writes/s, or 65% to 94% of that,
+with a p99 to an error of 262, 406, 300, 356 and 279 ms. They differ mostly by the machine's other load. The first 4 s of each had latencies near the timeout, before the shedding took hold.
+
+## On 32 cores it was not enough
+
+With 1,000 peers on a quiet machine, writes through random peers still collapsed at the design load: 59% failed with the shedding alone, and 84% and 87% with forwarded calls, on 28 to 29 cores.
+The scaled-down cluster had hidden two effects.
+
+**Searches.** With 1,000 peers on 6 cores at a fifth of the load, half of the CPU time in the collapse went to connections, mostly those of lookups. A round that is slow for 500 ms searches the ring for a
+newer descriptor, and one that finds nothing dials dozens of peers. Timeouts already grew with the lag of timers, but only from 150 ms. They now grow with the contention too, and the search waits for that factor.
+That took the lookups from 8,286 to 3,505, and the goodput from 7 to 38 of 150 writes/s, in one run each. The first also began with unfinished repair. The factor was then proportional to the contention. It is now its square,
+so that a machine that is merely busy keeps its timeouts. On 32 cores, the last run before this change, at 1d213f46, lost 60% of its writes and 33% of its scans.
+
+**Light peers starve busy holders.** The kernel gives each runnable process an equal share, and a range's holders need more. A coordinator with little work waits for only 10% to 40% of its time, so it
+neither started to shed nor refused much, while the holders waited for 92%. Its ratio of waiting to running is as high as theirs. With 8 stations among the 188 peers, at 3 times the load:
+
+| Rule | Writes/s | p99 to an error | Writes that holders refused |
+| --- | --- | --- | --- |
+| Refusals from a wait of 20% to 40% | 209, 204 | 1.5, 1.5 s | 439, 820 |
+| The same, starting only after a request of 2 s | 191 | 8.2 s | 551 |
+| From 10% to 20% | 232 | 1.1 s | 374 |
+| The same, starting after 0.5 s | 172 | 2.0 s | 964 |
+| Chosen: from a ratio of 10 to 20, and a holder's refusal also starts the shedding | 234 | 0.36 s | 26 |
+
+The last run started at a ratio of 10, and shed for as long as that lasted. Other programs' load could then have prolonged the refusals without end, so the landed rule starts at 20, and
+ends after 20 s of little contention.
+
+## What lost
+
+| Option | Result |
+| --- | --- |
+| Start also at a contention of 40%, after a request of 3 s | With 60 peers, 32 connections each and 9 times the load, the median scan fell from 3.1 to 1.8 s. But 42% of the writes succeeded instead of 79%: long queues share syncs, wakeups and connections. Not landed. |
+| Refuse a dial before its handshake | Not built. By the profile, such a refusal still costs a sixth of a handshake at each of 14 holders. The holder must get a CPU to send it, and the `ClientHello` would have to carry the request's priority. A coordinator's refusal costs one HTTP exchange. |
+| A window of one request for each coordinator | Not built. 1,000 requests would still run at once, which keeps every peer runnable. |
+
+**Wrong guesses.** The lag of timers was expected to show the overload. A cluster with a fifth of the peers and of the cores was expected to behave like the whole: its busiest holders have a fifth of the work.
+
+## What remains
+
+- Below about 16 runnable processes for each core the shedding does not start. 30 peers on 6 cores kept 96% of their writes at 24 times the load without it. Ten peers on two cores with home links, where the collapse was first seen, were not run again.
+- The shedding restores goodput, but adds no capacity. [The cost of a request](first-request-cost.md#what-remains) is what keeps the stand-in near saturation.

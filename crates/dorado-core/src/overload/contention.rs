@@ -12,16 +12,18 @@ use super::{Overload, Priority};
 /// The shortest period of a sample, and the period over which samples are averaged.
 const MIN_SAMPLE_PERIOD: Duration = Duration::from_millis(100);
 const MEAN_PERIOD: Duration = Duration::from_millis(500);
-/// The contention is at most the time in the run queue over this many times the time on a CPU. A peer that is
-/// busy with its own work, among a few other processes, is left to its work queues.
-const FULL_WAIT_RATIO: f64 = 20.0;
+/// The wait ratio at which a shedding peer refuses the highest priority. The lowest is at half of it. A lower
+/// ratio also bounds the contention, so a busy peer among a few other processes is left to its work queues.
+const MAX_WAIT_RATIO: f64 = 20.0;
+/// A peer that waits for less of its time has too few time slices for a ratio.
+const MIN_WAIT_FRACTION: f64 = 0.05;
 /// The contention at which the shedding starts, if a request has also run for [`MIN_REQUEST_AGE`].
 const START_CONTENTION: f64 = 0.8;
 const MIN_REQUEST_AGE: Duration = Duration::from_secs(1);
-/// While it lasts, the contention at which the highest priority is refused. The lowest is at half of it.
-const MAX_CONTENTION: f64 = 0.4;
-/// The shedding ends once the contention has been too low for a refusal for this long.
-const SHEDDING_RETENTION: Duration = Duration::from_secs(10);
+/// The shedding ends once the contention has been below this for [`SHEDDING_RETENTION`]. Refusals lower it
+/// that far, so other programs' load alone cannot prolong them.
+const MIN_CONTENTION: f64 = 0.2;
+const SHEDDING_RETENTION: Duration = Duration::from_secs(20);
 
 /// The cumulative times of the thread that runs a peer's tasks.
 #[derive(Clone, Copy, Debug, Default)]
@@ -59,10 +61,25 @@ impl ContentionMeter {
         }
     }
 
+    /// Returns the time in the run queue over the time on a CPU, or 0 if the first is too short for that.
+    fn get_wait_ratio(&self) -> f64 {
+        match self.wait_fraction >= MIN_WAIT_FRACTION {
+            true => self.wait_fraction / self.run_fraction.max(f64::MIN_POSITIVE),
+            false => 0.0,
+        }
+    }
+
     /// Returns the contention, from 0 to 1.
     pub fn get_contention(&self) -> f64 {
-        let wait_ratio = self.wait_fraction / self.run_fraction.max(f64::MIN_POSITIVE);
-        self.wait_fraction.min(wait_ratio / FULL_WAIT_RATIO).min(1.0)
+        self.wait_fraction.min(self.get_wait_ratio() / MAX_WAIT_RATIO).min(1.0)
+    }
+
+    /// Records that a holder has refused a request as overloaded. A peer with little work has a low
+    /// contention, also while its requests starve the busy holders on its machine.
+    pub fn handle_holder_refusal(&mut self, now: Duration) {
+        if self.get_wait_ratio() >= MAX_WAIT_RATIO {
+            self.shedding_end = now + SHEDDING_RETENTION;
+        }
     }
 
     /// Fails if a new request is refused. `get_request_age` returns for how long the
@@ -74,18 +91,16 @@ impl ContentionMeter {
         now: Duration,
     ) -> Result<(), Overload> {
         let contention = self.get_contention();
-        let is_shedding = match now < self.shedding_end {
-            true => contention >= MAX_CONTENTION / 2.0,
+        let is_saturated = match now < self.shedding_end {
+            true => contention >= MIN_CONTENTION,
             false => contention >= START_CONTENTION && get_request_age() >= MIN_REQUEST_AGE,
         };
-        if is_shedding {
+        if is_saturated {
             self.shedding_end = now + SHEDDING_RETENTION;
         }
-        let to_millionths = |fraction: f64| (fraction * 1e6) as usize;
-        if is_shedding
-            && !choose_priority()
-                .is_admitted(to_millionths(contention), to_millionths(MAX_CONTENTION))
-        {
+        let [wait_ratio, max_ratio] =
+            [self.get_wait_ratio(), MAX_WAIT_RATIO].map(|ratio| (ratio * 1e3) as usize);
+        if now < self.shedding_end && !choose_priority().is_admitted(wait_ratio, max_ratio) {
             return Err(Overload::Cpu {
                 wait_percent: (100.0 * self.wait_fraction.min(1.0)) as u8,
             });
@@ -135,13 +150,25 @@ mod tests {
     }
 
     #[test]
+    fn holders_refusal_makes_a_peer_with_little_work_shed_for_a_limited_time() {
+        for (times, expected_percent) in [([0.1, 0.8], 0), ([0.001, 0.03], 0), ([0.005, 0.15], 100)]
+        {
+            let mut process = Process::default();
+            assert_eq!(process.run_load(times, 3000, 5), 0);
+            process.meter.handle_holder_refusal(process.now);
+            assert_eq!(process.run_load(times, 0, 5), expected_percent);
+            assert_eq!(process.run_load(times, 0, 20), 0);
+        }
+    }
+
+    #[test]
     fn refusals_follow_the_wait_until_the_shedding_ends() {
         let mut process = Process::default();
         assert_eq!(process.run_load([0.03, 0.95], 1000, 5), 100);
         assert!((35..65).contains(&process.run_load([0.02, 0.3], 0, 30)));
         assert_eq!(process.run_load([0.02, 0.1], 0, 2), 0);
         assert_eq!(process.run_load([0.02, 0.5], 0, 3), 100);
-        assert_eq!(process.run_load([0.02, 0.1], 0, 12), 0);
+        assert_eq!(process.run_load([0.02, 0.1], 0, 22), 0);
         assert_eq!(process.run_load([0.02, 0.5], 0, 3), 0);
     }
 }

@@ -478,6 +478,8 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             RpcError::Refused(Refusal::Overloaded) => {
                 self.failed.remove(index);
                 self.overloaded.insert(index);
+                let now = self.ring.runtime.now();
+                self.ring.rpc.contention_meter.lock().handle_holder_refusal(now);
             }
             RpcError::Refused(Refusal::Forbidden(reason)) => {
                 self.forbidden.0.insert(index);

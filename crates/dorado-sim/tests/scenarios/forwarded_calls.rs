@@ -249,3 +249,15 @@ fn revocation_that_one_of_the_three_peers_knows_makes_the_call_direct() {
         });
     }
 }
+
+#[test]
+fn first_scan_needs_no_blocks() {
+    run_with_cold_caller(NEARBY_LATENCY, async |caller| {
+        let keys = put_values(caller.cluster, caller.holders[0], 6, 40_000).await;
+        wait_until_stable(caller.cluster).await;
+        caller.reset_connections();
+        assert_eq!(scan_all(caller.cluster, caller.index).await, keys);
+        // With blocks, each holder would be called for its entries, and 10 again for their fragments.
+        assert!(caller.count_deliveries() < caller.holders.len(), "{:?}", caller.requests.lock());
+    });
+}
