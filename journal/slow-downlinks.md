@@ -1,7 +1,7 @@
 # Scans through slow downlinks
 
-"Leads" are single runs of `field` with 17 to 28 peers on 4 cores, at 30% to 120% of the design rate of writes, with a build that logged every request for a block. Each has 100 to 160
-scans, of which 20 to 30 enter through a downlink of 25 Mbit/s, so they show mechanisms and medians but no p99. 35 peers saturated those cores (scan p50 1.8 s).
+"Leads" are single runs of `field` with 17 to 28 peers on 4 cores, at 30% to 120% of the design rate of writes, with a build that logged every request for a block. Each has 60 to 210
+scans, of which about a fifth enter through a downlink of 25 Mbit/s, and some find values in a cache. So they show mechanisms and medians, but no p99. 35 peers saturated those cores (scan p50 1.8 s).
 
 ## Problem
 
@@ -64,8 +64,14 @@ One run of 70 peers on a quiet machine with 32 cores, at 7f6f7d6f, which lacks t
 
 ### Twice the load
 
-It was not made valid, and could not be run without saturating the CPU. The design load uses 20 of 32 cores, of which 5.9 delay the packets, so twice the load needs about 40.
-A profile of the peers is flat: no function has 1% of the busy time, and the largest are QUIC's work for each packet. Fewer acknowledgements would be the next step.
+One run on the quiet machine, at 48d008ba, which lacks the last two changes, was valid, with a steady backlog: scan p50 919 and p99 3,994 ms, and 1 of 709 scans failed. The goal of 2.5 s is missed,
+and one run does not show that it stays valid.
 
-The links come second. At the design load, uplinks of 5 Mbit/s are about 50% used and those of the relays 43%. In a run at twice the load on 16 saturated cores, in which 61% of the writes
-failed, the former were already at 72 to 85%. Repair gets what that leaves, which may explain the growing backlog, but no measurement separates it from the CPU.
+| Resource | Use |
+| --- | --- |
+| Uplinks of 5 Mbit/s | 80% |
+| Uplinks of public peers with 20 Mbit/s | 81%, of which 4 Mbit/s are relayed |
+| CPU | 25 of 32 cores. I had expected 40, from the 20 of the design load. A profile of the peers is flat, with QUIC's work for each packet at the top. |
+
+7 of the 8 slowest scans entered through one peer with 5 Mbit/s behind a symmetric NAT, and waited 5.8 to 19 s for responses. The other classes had maxima of 1.6 to 3.9 s. Its own uplink or its relay's
+is the likely cause, but no trace separates them. The next steps would be that trace, and less of the relays' uplinks for their own scans and spares.
