@@ -26,6 +26,8 @@ const MAX_SLOT_DISTANCE: usize = 2;
 /// The fraction of a forwarder's uplink that a holder uses, and the backlog up to which it adds to that.
 const FORWARDER_UTILIZATION: f64 = 0.4;
 const MAX_FORWARDER_BACKLOG: Duration = Duration::from_millis(100);
+/// A reader expects no more than this part of an uplink. Ten of those fill a home downlink.
+const MIN_SHARING_READER_COUNT: f64 = 2.0;
 /// The uplinks that send a slot's fragments without a forwarder: the holder's and a spare's.
 const HOLDER_UPLINK_COUNT: f64 = 2.0;
 /// Their backlog up to which a reader is not referred to a forwarder that has a long one.
@@ -71,6 +73,15 @@ pub struct Forwarder {
 impl Forwarder {
     fn get_id(&self) -> PeerId {
         self.reader.contact.id
+    }
+
+    /// Returns the rate that the last of its readers gets, whose page has `byte_count` bytes. The others
+    /// share its uplink for as long as its backlog lasts.
+    pub fn estimate_reader_rate(&self, now: Duration, byte_count: usize) -> u64 {
+        let rate = self.reader.uplink_bytes_per_second.max(1) as f64;
+        let backlog = self.idle_time.saturating_sub(now);
+        let reader_count = backlog.div_duration_f64(compute_cost(byte_count.max(1), rate));
+        (rate / reader_count.max(MIN_SHARING_READER_COUNT)) as u64
     }
 
     fn charge_bytes(&mut self, now: Duration, byte_count: usize) {

@@ -31,6 +31,9 @@ pub const MIN_FORWARDED_ROW_BYTES: usize = 4 << 10;
 /// The time in which the weight of a page in the demand falls by a factor of e. A crowd shows in the
 /// demand before its bytes have been sent, and stays there when other peers send them.
 const DEMAND_WINDOW: Duration = Duration::from_millis(500);
+/// The time for which referrals go on after a high demand. Near the threshold, some holders of a page would
+/// otherwise name a cache while the others send their parts of the same segments.
+const REFERRAL_PERIOD: Duration = Duration::from_secs(2);
 /// The use of its uplink up to which a holder that names forwarders still sends fragments itself.
 const TARGET_UTILIZATION: f64 = 0.7;
 /// The least and the most of the uplink that those fragments get.
@@ -75,8 +78,17 @@ pub struct Referral {
 pub struct Forwarding {
     /// The peers through which it gets a fragment that it lacks, nearest first. The last is the holder.
     pub upstreams: Vec<Contact>,
-    /// The rate of its uplink.
-    pub uplink_bytes_per_second: u64,
+    /// The rate at which it is expected to send to this reader.
+    pub bytes_per_second: u64,
+}
+
+/// The fragment bytes that the peers of a slot can send to each reader of a crowd.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PageShares {
+    /// Those of the holder.
+    pub holder_bytes: usize,
+    /// Those of a spare with the same uplink, which sends nothing to forwarders.
+    pub spare_bytes: usize,
 }
 
 /// What a peer has sent since it started, and what waits to be sent.
@@ -103,6 +115,8 @@ pub struct UplinkMeter {
     demand_rate: f64,
     /// The pages per second in `demand_rate`, without the shortest.
     page_rate: f64,
+    /// The end of the `REFERRAL_PERIOD`.
+    referral_end: Duration,
     /// Since when every sample has had a long queue.
     queue_start: Option<Duration>,
     /// The rate of an uplink without a limit when it was last full, and that time.
@@ -142,6 +156,9 @@ impl UplinkMeter {
         self.measured_capacity.take_if(|(_, time)| now >= *time + CAPACITY_LIFETIME);
         let measured = self.measured_capacity.map(|(capacity, _)| capacity.max(rate));
         let capacity = limit.map(|limit| limit.max(1) as f64).or(measured)?;
+        if self.demand_rate / capacity >= REFERRAL_UTILIZATION {
+            self.referral_end = now + REFERRAL_PERIOD;
+        }
         Some((capacity, self.foreground_rate / capacity))
     }
 
@@ -159,11 +176,16 @@ impl UplinkMeter {
     }
 
     /// Returns the bytes that an uplink of `capacity` can send for each page.
-    pub fn compute_page_share(&self, capacity: f64) -> usize {
+    pub fn compute_page_shares(&self, capacity: f64) -> PageShares {
+        let (min_fraction, max_fraction) = SHARED_FRACTIONS;
         let free_fraction =
             TARGET_UTILIZATION - (self.foreground_rate + self.repair_rate) / capacity;
-        let shared_rate = capacity * free_fraction.clamp(SHARED_FRACTIONS.0, SHARED_FRACTIONS.1);
-        (shared_rate / self.page_rate.max(1.0)) as usize
+        let compute_share =
+            |fraction: f64| (capacity * fraction / self.page_rate.max(1.0)) as usize;
+        PageShares {
+            holder_bytes: compute_share(free_fraction.clamp(min_fraction, max_fraction)),
+            spare_bytes: compute_share(max_fraction),
+        }
     }
 
     /// Returns true if an uplink of `capacity` was busy enough for caching at the last measurement.
@@ -174,7 +196,8 @@ impl UplinkMeter {
 
     /// Returns true if it was busy enough for referrals.
     pub fn requires_referrals(&self, capacity: f64) -> bool {
-        self.foreground_rate.max(self.demand_rate) / capacity >= REFERRAL_UTILIZATION
+        self.last_sample.0 < self.referral_end
+            || self.foreground_rate / capacity >= REFERRAL_UTILIZATION
             || self.foreground_rate.min(self.repair_rate) / capacity >= REPAIR_REFERRAL_UTILIZATION
     }
 }

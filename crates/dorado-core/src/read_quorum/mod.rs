@@ -178,9 +178,15 @@ impl ReadQuorum {
         self.required = slots;
     }
 
+    /// Uses no cache unless over 4 holders name one. Fewer caches would each send too much of the page, so
+    /// the reader fetches the fragments of those slots elsewhere.
+    pub fn ignore_few_referrals(&mut self) {
+        self.max_ignored_referral_count = SLOT_COUNT - READ_QUORUM;
+    }
+
     /// Asks the remaining holders too, for digests. It suits a read whose answers have few fragments.
     pub fn request_all_slots(&mut self) {
-        self.max_ignored_referral_count = SLOT_COUNT - READ_QUORUM;
+        self.ignore_few_referrals();
         self.request_spares();
         while let Some(slot_index) = self.unasked_slots.pop_front() {
             self.request_page(slot_index, SlotSet::EMPTY);
@@ -195,7 +201,7 @@ impl ReadQuorum {
         }
         self.outstanding.remove(slot_index);
         self.failed.remove(slot_index);
-        if answer.referral.is_some() && self.max_ignored_referral_count == 0 {
+        if answer.referral.is_some() && !self.unasked_slots.is_empty() {
             let others = (self.outstanding | answered) - self.failed;
             let is_first = self.referrals.is_empty() && self.deferred_answer.is_none();
             if is_first && others.len() >= READ_QUORUM {

@@ -67,7 +67,10 @@ fn crowd_shows_in_the_demand_before_a_byte_is_sent_and_one_page_does_not() {
         meter.record_demand(200_000);
         meter.requires_referrals(capacity)
     };
-    assert_eq!([0, 40, 80, 120, 3000].map(&mut record_page), [false, false, false, true, false]);
+    assert_eq!(
+        [0, 40, 80, 120, 160, 200, 2000, 3000].map(&mut record_page),
+        [false, false, false, false, false, true, true, false]
+    );
 }
 
 fn create_reader(number: u32) -> Reader {
@@ -96,6 +99,7 @@ proptest! {
             if number >= 7 * rate {
                 let forwarder = forwarder.expect("the crowd has had readers for 7 s");
                 let id = forwarder.reader.contact.id;
+                prop_assert!(forwarder.estimate_reader_rate(now, byte_count) <= HOME_RATE / 2);
                 prop_assert!(forwarder.upstreams.len() <= MAX_UPSTREAM_COUNT);
                 prop_assert!(forwarder.upstreams.iter().all(|upstream| upstream.id != id));
                 *forwarded_bytes.entry(id).or_insert(0) += byte_count;

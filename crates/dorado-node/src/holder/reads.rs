@@ -79,7 +79,7 @@ impl Holder {
         span.iter().for_each(|span| self.record_read(span, query.hashes, page_bytes));
         let (mut page, mut omits_fragments) = builder.finish_limited();
         let requests_caching = plan.as_ref().is_some_and(|plan| plan.requests_caching);
-        let share_bytes = plan.as_ref().and_then(|plan| plan.share_bytes);
+        let shares = plan.as_ref().and_then(|plan| plan.shares);
         let (mut referral, mut requests_confirmation) = (None, false);
         if let Some(((plan, reader), keys)) = plan.zip(reader).zip(span) {
             let (keys, direction) = (rectangle.with_interval(keys), query.direction);
@@ -103,7 +103,7 @@ impl Holder {
             omits_fragments,
             free_bytes_per_second: free_uplink.map(|(rate, _)| rate),
             is_uplink_busy: free_uplink.is_some_and(|(_, is_busy)| is_busy),
-            share_bytes,
+            shares,
             lacking_keys,
             unspared_keys: (self.regions)
                 .find_changed_interval(&rectangle.with_interval(page.coverage.clone())),

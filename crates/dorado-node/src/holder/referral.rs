@@ -13,7 +13,7 @@ use dorado_core::{
     page::{MEAN_SEGMENT_ENTRIES, PageQuery},
     referral::{
         Forwarding, MAX_ASKED_READER_COUNT, MAX_READER_COUNT, MIN_FORWARDED_BYTES,
-        MIN_FORWARDED_ROW_BYTES, Reader, Referral, UplinkCounters, UplinkMeter,
+        MIN_FORWARDED_ROW_BYTES, PageShares, Reader, Referral, UplinkCounters, UplinkMeter,
         compute_naming_interval, is_candidate_reader, push_bounded,
     },
     repair_policy::Risk,
@@ -79,8 +79,8 @@ impl CachePlan {
 pub struct ReferralPlan {
     pub requests_caching: bool,
     pub cache: Option<CachePlan>,
-    /// The fragment bytes above which the page names a forwarder.
-    pub share_bytes: Option<usize>,
+    /// A reader that lacks more than the holder's share gets a forwarder.
+    pub shares: Option<PageShares>,
     upload_rate: f64,
 }
 
@@ -123,12 +123,7 @@ impl Holder {
         let now = self.runtime.now();
         if !uplink.requires_referrals(upload_rate) {
             let requests_caching = uplink.requires_caching(upload_rate);
-            return Some(ReferralPlan {
-                requests_caching,
-                cache: None,
-                share_bytes: None,
-                upload_rate,
-            });
+            return Some(ReferralPlan { requests_caching, cache: None, shares: None, upload_rate });
         }
         let rectangle = query.get_rectangle();
         let mut candidates = Vec::new();
@@ -157,8 +152,8 @@ impl Holder {
             let sends_edges = own.is_none() && edge_rate < upload_rate * MAX_EDGE_UTILIZATION;
             CachePlan { cache: cache.clone(), sends_edges }
         });
-        let share_bytes = Some(uplink.compute_page_share(upload_rate));
-        Some(ReferralPlan { requests_caching: true, cache, share_bytes, upload_rate })
+        let shares = Some(uplink.compute_page_shares(upload_rate));
+        Some(ReferralPlan { requests_caching: true, cache, shares, upload_rate })
     }
 
     /// Records `page`, of whose fragments in `slot_index` the reader lacks `lacking_bytes`, and returns its referral.
@@ -173,8 +168,9 @@ impl Holder {
         let now = self.runtime.now();
         uplink.record_demand(lacking_bytes);
         let name_forwarder = || {
-            plan.share_bytes.filter(|share_bytes| {
-                page.has_large_rows() && lacking_bytes > MIN_FORWARDED_BYTES.max(*share_bytes)
+            plan.shares.filter(|shares| {
+                page.has_large_rows()
+                    && lacking_bytes > MIN_FORWARDED_BYTES.max(shares.holder_bytes)
             })?;
             let (reader, keys) = (page.reader.contact.id, &page.keys.interval);
             let request = ForwardingRequest {
@@ -189,8 +185,8 @@ impl Holder {
             let mut forwarder = forwarders.assign_forwarder(now, &request, is_excluded)?;
             forwarder.upstreams.push(self.ring.get_contact());
             let forwarding = Forwarding {
+                bytes_per_second: forwarder.estimate_reader_rate(now, lacking_bytes),
                 upstreams: forwarder.upstreams,
-                uplink_bytes_per_second: forwarder.reader.uplink_bytes_per_second,
             };
             Some(Referral { peer: forwarder.reader.contact, forwarding: Some(forwarding) })
         };

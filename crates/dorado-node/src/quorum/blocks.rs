@@ -293,11 +293,12 @@ impl BlockFetch<'_> {
         let spans: Vec<_> = blocks.iter().map(get_span).collect();
         let (all_keys, unspared_keys) = (KeyInterval::default(), holders.unite_unspared_keys());
         let mut speeds = self.speeds.estimate_speeds(ring, sources, holders);
-        adjust_for_forwarders(ring, descriptor, holders, sources, &mut speeds);
+        let is_saturated = adjust_for_forwarders(ring, descriptor, holders, sources, &mut speeds);
         let describe_source = |(index, source): (usize, &Source)| {
             let (peer, slot_index) = (source.holder.id, source.fragment_index);
             let is_avoided = ring.rpc.get_health().is_avoided(peer, ring.runtime.now());
             let lacking_keys = match &holders.reports[slot_index] {
+                _ if is_saturated[index] => Some(&all_keys),
                 Some((_, report)) if index < SLOT_COUNT => report.lacking_keys.as_ref(),
                 _ if is_avoided || ring.is_suspected(peer) => Some(&all_keys),
                 _ if source.referral.is_some() => None,

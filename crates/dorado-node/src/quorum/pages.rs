@@ -124,6 +124,7 @@ pub async fn collect_answers(
     }
     let mut holders = HolderReports::default();
     if fragment_limit.is_some() {
+        read.ignore_few_referrals();
         holders.dialled_slots =
             SlotSet::from_predicate(|index| ring.rpc.find_path(get_peer(index)).is_none());
     }

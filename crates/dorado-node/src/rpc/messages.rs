@@ -26,7 +26,7 @@ use dorado_core::{
     paxos::{Ballot, Promise, Proposal},
     peer_state::PeerState,
     placement::PeerLoad,
-    referral::{Reader, Referral},
+    referral::{PageShares, Reader, Referral},
     region::Role,
     register::KeyPromise,
     restore::{UnlistedReplica, Voters},
@@ -771,8 +771,8 @@ pub struct SourceReport {
     pub free_bytes_per_second: Option<u64>,
     /// True if they use most of it.
     pub is_uplink_busy: bool,
-    /// The fragment bytes that it can send to each reader, if they ask for more.
-    pub share_bytes: Option<usize>,
+    /// Set while its readers ask for more than it can send.
+    pub shares: Option<PageShares>,
     /// Includes the keys of the page whose fragments the holder lacks.
     pub lacking_keys: Option<KeyInterval>,
     /// Includes the keys of the query that the holder has not sent to its spares yet.
