@@ -55,7 +55,7 @@ The scaled-down cluster had hidden two effects.
 **Searches.** With 1,000 peers on 6 cores at a fifth of the load, half of the CPU time in the collapse went to connections, mostly those of lookups. A round that is slow for 500 ms searches the ring for a
 newer descriptor, and one that finds nothing dials dozens of peers. Timeouts already grew with the lag of timers, but only from 150 ms. They now grow with the contention too, and the search waits for that factor.
 That took the lookups from 8,286 to 3,505, and the goodput from 7 to 38 of 150 writes/s, in one run each. The first also began with unfinished repair. The factor was then proportional to the contention. It is now its square,
-so that a machine that is merely busy keeps its timeouts. On 32 cores, the last run before this change, at 1d213f46, lost 60% of its writes and 33% of its scans.
+so that a machine that is merely busy keeps its timeouts. On 32 cores, the last run before this change, at 1d213f46, lost 60% of its writes and 33% of its scans, and the first after it, at 48d008ba, 51% and 19%.
 
 **Light peers starve busy holders.** The kernel gives each runnable process an equal share, and a range's holders need more. A coordinator with little work waits for only 10% to 40% of its time, so it
 neither started to shed nor refused much, while the holders waited for 92%. Its ratio of waiting to running is as high as theirs. With 8 stations among the 188 peers, at 3 times the load:
@@ -69,7 +69,8 @@ neither started to shed nor refused much, while the holders waited for 92%. Its 
 | Chosen: from a ratio of 10 to 20, and a holder's refusal also starts the shedding | 234 | 0.36 s | 26 |
 
 The last run started at a ratio of 10, and shed for as long as that lasted. Other programs' load could then have prolonged the refusals without end, so the landed rule starts at 20, and
-ends after 20 s of little contention.
+ends after 20 s of little contention. It ran once in each case, beside a full CI on the same cores. With 8 stations it gave only 189 writes/s, a p99 to an error of 1.1 s, 239 refusals by holders and a growing
+backlog, so its own gain is not established. With 47 stations it gave 257 writes/s and 0.21 s, and every failure was a coordinator's refusal.
 
 ## What lost
 
