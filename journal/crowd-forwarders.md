@@ -56,8 +56,14 @@ The last two steps are for other cases:
 | Rate by backlog: 40 scans/s among 56 peers, first 2 s, three seeds | 932, 1,687, 2,343 | 974, 1,203, 1,707 |
 | Last resort: 425 scans/s, each of the first seconds. 4,000 peers without it, and 3,000 with it. | 10%, 98%, 100%, 100% and 86% failed | None failed. 5,602, 4,876, 4,013, 3,059, 1,475 |
 
-Among 1,000 peers at 1.5 times the load, before the last two steps, the top station's p99 fell from 2,404 to 848 ms, and that of all scans from 2,062 to 835 ms. No scan failed. The second run also has the pacing of blocks
-and other changes of those hours. In it 0.5% of the writes failed, against none before, and I have not found which change caused that.
+Among 1,000 peers at 1.5 times the load, for 8 s after a warm-up of 6 s. No scan failed in any of these runs, so the simulator does not reproduce the 42% of the real machines.
+
+| Build | p99 of the top station | Of all scans | Writes: p99, failed |
+| --- | --- | --- | --- |
+| Before | 2,404 | 2,062 | 1,899, none |
+| The first four steps alone | 965 | 874 | 505, none |
+| Rebased, with the steps for small values | 848 | 835 | 2,600, 0.5%. I did not find why. |
+| Every step, rebased again | 816 | 770 | 490, none |
 
 ### Wrong guesses
 
@@ -88,7 +94,8 @@ One run of the crowd among 70 peers with 7 cold readers, on 32 cores, at 7f6f7d6
 | The 18 cold ones | 955 ms | 1,493 ms |
 
 No scan failed, and the run was invalid for 28 missing fragments at its end. On 4 cores, 42 peers with a limit of 5 Mbit/s, 7.7 scans/s and 3 kills had a 90th percentile of 5.9 s, and only the 2 scans of killed peers failed.
-Before, 16 of 154 failed. That is only a lead. Each larger case saturated those cores.
+Before, 16 of 154 failed. With every step, smaller readings and 2.5 Mbit/s, again only the scans of killed peers failed, and no answer was wrong. That run was invalid for 10 missing fragments 2 s after its load.
+These are only leads. Each larger case saturated those cores.
 
 ## What stands in the way
 
