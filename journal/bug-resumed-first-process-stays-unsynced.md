@@ -15,11 +15,15 @@ flagged their regions. The descriptor named their copies as synced, so they did 
 
 ## Fix
 
-A process that has run Sync could have been copied, so it no longer ignores a first answer. And a descriptor is evidence too: if it names
-another process as synced in a later entry than the running one's, that process ran on a copy. Either way the peer restarts its node with flagged regions.
+A descriptor is now evidence too: if it names another process as synced in a later entry than the running one's, that process ran on a copy.
+The peer then restarts its node with flagged regions.
 
 I did not give such a holder the role `Restored` without a flag. It would then vote beside a copy that still runs, without the check for duplicates.
 
-The script then passed 36 of 36 runs. The cost is one needless catch-up for an erased peer whose clock is behind its predecessor's, and whose Sync ends before a witness has answered.
+## What failed
+
+I also let a process that had run Sync believe a witness's first answer. A salvaged peer whose clock was behind its predecessor's then restarted as restored,
+on 5 of 20 seeds of `lone_holder_with_read_errors_at_the_start_is_salvaged_before_the_timeout`. Requiring a later lineage did not help, because such a
+predecessor has one. I removed that rule. So a peer that is suspended before its witnesses' first answers still stands in, if no descriptor has recorded its copy's Sync.
 
 Tests: the one above, again without retries, and `only_a_sync_after_that_of_the_running_process_reveals_a_copy`.

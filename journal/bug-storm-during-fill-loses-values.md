@@ -55,3 +55,9 @@ has about 4% on a home link. 2 T would need only 10%, which is too near to twice
 
 `backlog_stays_bounded_while_writers_stay_within_their_allowances` had a backlog of 24 s without the fix. `storm_loses_no_value_during_a_load_within_the_allowances`
 lost values in 2 of 3 seeds without it.
+
+## A batch that the simulator took for hung
+
+With this change, the batch of 30 MB in `storm_loses_no_value_immediately_after_a_bulk_load` ran for over 80 s on seed 5, which is the simulator's limit of 8 timeouts. It was
+still writing its last ranges. A timeout bounds only the time without progress, and a put already gets one more for each 250 KB. A batch now gets the same.
+Batches below 250 KB keep their limit.

@@ -28,7 +28,7 @@ use crate::{
 pub(super) const HANG_TIMEOUT_COUNT: usize = 8;
 /// The same for a scan, which may wait once for each range that it cannot read.
 const SCAN_HANG_TIMEOUT_COUNT: usize = 400;
-/// A put gets one more timeout for this many bytes, because a timeout bounds only the time without progress.
+/// A put or a batch gets one more timeout for this many bytes, because a timeout bounds only the time without progress.
 const VALUE_BYTES_PER_TIMEOUT: usize = 250_000;
 /// Bytes at the start of a generated value that make it unique.
 const VALUE_ID_BYTES: usize = 4;
@@ -121,10 +121,11 @@ impl Cluster {
         let writes: Vec<WriteRequest> = writes.into_iter().map(Into::into).collect();
         let cluster = self.clone();
         let scale = timeout.div_duration_f64(self.0.options.request_timeout).ceil() as usize;
+        let value_bytes: usize = writes.iter().flat_map(|x| &x.write.value).map(Bytes::len).sum();
         let request = self.run_with_hang_limit(
             peer,
             "write_batch",
-            HANG_TIMEOUT_COUNT * scale,
+            HANG_TIMEOUT_COUNT * scale + value_bytes / VALUE_BYTES_PER_TIMEOUT,
             async move |node| {
                 let invocation = cluster.record_writes(&writes);
                 let results = node.write_batch(writes, timeout).await;

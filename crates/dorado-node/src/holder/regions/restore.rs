@@ -214,15 +214,13 @@ impl RegionStore {
         // The other process has learned of this one, so both are running. The one that was flagged first exits.
         let is_duplicate = has_flagged
             && shown.origin.is_some_and(|origin| origin.refuted_by == Some(self.incarnation));
+        if (is_new || has_flagged) && !is_recent && !is_duplicate {
+            self.start_lineage(state, rank);
+            return self.save_lineage(state);
+        }
         let has_synced = (state.regions.iter().filter_map(|piece| piece.value.region.synced_mark))
             .any(|mark| mark.incarnation == self.incarnation);
-        // A first answer has the position of an earlier process, unless this one has run long enough
-        // to have been copied.
         if !is_duplicate && !has_synced {
-            if (is_new || has_flagged) && !is_recent {
-                self.start_lineage(state, rank);
-                return self.save_lineage(state);
-            }
             return self.flag_regions(state, Rollback::Truncated, rank);
         }
         let mut history = state.continuity.history.clone();
