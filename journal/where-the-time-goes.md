@@ -102,3 +102,9 @@ Those last steps make both runs invalid. The window of a `small` scan moves with
 - **A scan opens 8 or 9 connections.** A peer keeps 512, and among 40,000 peers it would open all 11 or 14. That is a round trip of every scan, and the cost that a refusal cannot save. Forwarded reads over open connections are not built.
 - **The most popular station.** At 1.5 times the load of `large`, 42% of its scans failed and 3% of the others. The busiest uplinks sent 12 Mbit/s, three times the median. Caches served only 11 of 260 MB/s.
 - **The reader's own machine.** No choice of holders hides it. A home peer has a machine of its own, so this part of the tail belongs to the test's shared hosts, and these runs cannot say what the p99 would be without it.
+
+## After the changes to crowds, block pacing and handshakes
+
+Among 1,000 peers on home links, what is the scan p99 of `small` and `large` now, and do scans still fail at 1.5 times the design load? At bd50a4c8 the p99 was 1.21 s and 3.35 s, and 8% of the scans of `large` failed at 1.5 times the load.
+
+One machine cannot answer this, because it carries about 70 peers on shaped links. Each profile gets one run on 100 machines of 4 cores, as before, with 40 s each at loads 1, 1 and 1.5. `large` kept those machines 60% busy, so fewer cores would measure saturation.
