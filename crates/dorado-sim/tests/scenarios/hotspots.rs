@@ -267,8 +267,21 @@ fn build_popular_options(upload_limit: u64) -> ClusterOptions {
 
 #[test]
 fn new_reading_of_a_popular_station_reaches_its_readers_through_relays() {
+    assert_readers_forward_new_reading(build_popular_options(100_000));
+}
+
+#[test]
+#[should_panic(expected = "the holders sent")]
+fn new_reading_of_a_popular_station_is_forwarded_by_readers_with_slow_uplinks() {
+    assert_readers_forward_new_reading(ClusterOptions {
+        configure_node: Arc::new(|config| config.upload_bytes_per_second = Some(300_000)),
+        ..build_popular_options(300_000)
+    });
+}
+
+fn assert_readers_forward_new_reading(options: ClusterOptions) {
     const VALUE_BYTES: usize = 30_000;
-    run_script(build_popular_options(100_000), async |cluster| {
+    run_script(options, async |cluster| {
         let create_put = |number: usize| Write {
             key: format!("s/{number}").into(),
             value: Some(cluster.generate_value(VALUE_BYTES)),
@@ -288,7 +301,7 @@ fn new_reading_of_a_popular_station_reaches_its_readers_through_relays() {
             };
             futures::future::join_all(readers.iter().map(count_records)).await
         };
-        // Only a busy holder refers readers. Each other station takes 18 times the bytes that make it busy.
+        // Only a busy holder refers readers. Each other station takes at least 6 times the bytes that make it busy.
         for other_key in other_keys {
             scan_station(earlier, other_key).await;
             scan_station(earlier, "s/").await;
