@@ -2,7 +2,7 @@
 //! peer's view.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     sync::Arc,
 };
 
@@ -34,8 +34,11 @@ impl Recovery {
     /// is reported dead within seconds, and a restart empties the routing table.
     async fn list_candidates(&self, ranges: &[&RangeState]) -> Vec<Contact> {
         let ring = &self.ring;
+        let discovered = ring.discover_missing_peers(&self.address_cache, self.timeout).await;
         let mut contacts = ring.sample_peers(usize::MAX);
         contacts.push(ring.get_contact());
+        let mut ids: BTreeSet<_> = contacts.iter().map(|contact| contact.id).collect();
+        contacts.extend(discovered.into_iter().filter(|contact| ids.insert(contact.id)));
         let intervals = ranges.iter().map(|range| range.rectangle.interval.clone());
         let interval = intervals.reduce(|all, next| all.extend(&next)).unwrap_or_default();
         let former = self.collect_former_holders(&interval, &contacts).await;

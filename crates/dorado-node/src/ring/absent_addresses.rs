@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use super::Ring;
 use crate::rpc::{
     Encoded, RpcError,
-    messages::{ListAbsentAddresses, Lookup, LookupReply},
+    messages::{ListAbsentAddresses, Message, PeerRequest},
 };
 
 const CONCURRENT_CALL_COUNT: usize = 64;
@@ -35,16 +35,35 @@ impl Ring {
         addresses.chain(self.list_absent_addresses()).collect()
     }
 
-    /// Sends `lookup` to those of `addresses` that are not in `cache`, and returns the replies that arrive
-    /// within `timeout`. Leaves in `addresses` those with neither a reply nor a closed port.
-    pub(super) async fn query_addresses(
+    /// Returns the peers in the routing tables of the remembered addresses for which this table has no
+    /// record, live or dead. After a restart, those may be almost all addresses.
+    pub async fn discover_missing_peers(
         &self,
-        addresses: &mut BTreeSet<SocketAddr>,
-        lookup: Lookup,
         cache: &SilentAddressCache,
         timeout: Duration,
-    ) -> Vec<LookupReply> {
-        let request = Encoded::for_peer(lookup);
+    ) -> Vec<Contact> {
+        let mut addresses = BTreeSet::from_iter(self.list_absent_addresses());
+        for record in self.get_table().list_others() {
+            addresses.remove(&record.contact.address);
+        }
+        let query = self.get_table().create_complete_query();
+        let request = self.create_ping(query);
+        let replies = self.query_addresses(&mut addresses, request, cache, timeout).await;
+        let records = replies.into_iter().flat_map(|reply| reply.table.records);
+        let contacts: BTreeSet<_> = records.map(|record| record.contact).collect();
+        contacts.into_iter().collect()
+    }
+
+    /// Sends `request` to those of `addresses` that are not in `cache`, and returns the replies that arrive
+    /// within `timeout`. Leaves in `addresses` those with neither a reply nor a closed port.
+    pub(super) async fn query_addresses<M: Message + Into<PeerRequest>>(
+        &self,
+        addresses: &mut BTreeSet<SocketAddr>,
+        request: M,
+        cache: &SilentAddressCache,
+        timeout: Duration,
+    ) -> Vec<M::Response> {
+        let request = Encoded::for_peer(request);
         let call_address = async |address| {
             let (destination, class) = (Destination { address, peer: None }, TrafficClass::Control);
             (address, self.rpc.call_destination(destination, &request, class, None).await)

@@ -374,7 +374,7 @@ impl Ring {
         join_all(neighbours.into_iter().map(tell_neighbour)).await;
     }
 
-    fn create_ping(&self, query: RecordQuery) -> Gossip {
+    pub(super) fn create_ping(&self, query: RecordQuery) -> Gossip {
         let table = self.membership.lock().table.create_ping(query);
         Gossip {
             table,

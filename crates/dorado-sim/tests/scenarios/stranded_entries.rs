@@ -1,6 +1,6 @@
 //! Blocked ranges whose entries are on peers that a survey of their descriptor does not count.
 
-use dorado_core::{loss::ClosedLoss, packing};
+use dorado_core::{gossip::RecordQuery, loss::ClosedLoss, packing};
 use dorado_sim::LinkOptions;
 
 use crate::fixture::*;
@@ -268,6 +268,46 @@ fn backup_is_accepted_although_its_ranges_have_merged() {
             cluster.sleep(20 * FAILURE_TIMEOUT).await;
             assert_restorable(cluster, keys).await;
         },
+    );
+}
+
+#[test]
+fn restarted_peer_finds_backups_on_peers_that_its_routing_table_lacks() {
+    let script = async |cluster: &Cluster, keys: Vec<Key>, _| {
+        let mut declaration_count = 0;
+        for operator in 0..28 {
+            // The table stays empty until the operator's request asks for complete ones.
+            let fault =
+                cluster.get_network().add_filter(move |message| match message.decode_request() {
+                    Some(Request::Peer(PeerRequest::Gossip(gossip)))
+                        if [message.source, message.target].contains(&operator)
+                            && !matches!(gossip.table.query, RecordQuery::All(_)) =>
+                    {
+                        Verdict::Unsupported
+                    }
+                    _ => Verdict::Deliver,
+                });
+            restart_peers(cluster, &[operator]);
+            cluster.sleep(FAILURE_TIMEOUT / 10).await;
+            let key = keys[operator * 9 % 64].clone();
+            // A peer without the descriptor may fail, which discards nothing.
+            if let Ok(lost) = cluster.propose_loss_declaration(operator, key, 1).await {
+                assert!(lost.is_restorable, "{:?} is discarded", lost.rectangle);
+                declaration_count += 1;
+            }
+            cluster.get_network().remove_fault(fault);
+            cluster.sleep(FAILURE_TIMEOUT).await;
+        }
+        assert_ne!(declaration_count, 0);
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        assert_restorable(cluster, keys).await;
+    };
+    run_after_merge_and_restore(
+        disable_spares(build_options(16)),
+        false,
+        &[0],
+        |_, _| true,
+        script,
     );
 }
 
