@@ -26,4 +26,6 @@ I also let a process that had run Sync believe a witness's first answer. A salva
 on 5 of 20 seeds of `lone_holder_with_read_errors_at_the_start_is_salvaged_before_the_timeout`. Requiring a later lineage did not help, because such a
 predecessor has one. I removed that rule. So a peer that is suspended before its witnesses' first answers still stands in, if no descriptor has recorded its copy's Sync.
 
+With the descriptor's evidence alone, the script passed 30 of 30 runs.
+
 Tests: the one above, again without retries, and `only_a_sync_after_that_of_the_running_process_reveals_a_copy`.
