@@ -97,7 +97,7 @@ The medians are 1.2 and 1.5 times the limit, and the p99 3.5 and 8 times. The fi
 
 Those last steps make both runs invalid. The window of a `small` scan moves with the schedule, so refused writes also make complete scans shorter than the profile's count.
 
-## What stands in the way
+### What stood in the way at bd50a4c8
 
 - **A scan opens 8 or 9 connections.** A peer keeps 512, and among 40,000 peers it would open all 11 or 14. That is a round trip of every scan, and the cost that a refusal cannot save. Forwarded reads over open connections are not built.
 - **The most popular station.** At 1.5 times the load of `large`, 42% of its scans failed and 3% of the others. The busiest uplinks sent 12 Mbit/s, three times the median. Caches served only 11 of 260 MB/s.
@@ -108,3 +108,35 @@ Those last steps make both runs invalid. The window of a `small` scan moves with
 Among 1,000 peers on home links, what is the scan p99 of `small` and `large` now, and do scans still fail at 1.5 times the design load? At bd50a4c8 the p99 was 1.21 s and 3.35 s, and 8% of the scans of `large` failed at 1.5 times the load.
 
 One machine cannot answer this, because it carries about 70 peers on shaped links. Each profile gets one run on 100 machines of 4 cores, as before, with 40 s each at loads 1, 1 and 1.5. `large` kept those machines 60% busy, so fewer cores would measure saturation.
+
+Both runs are at f68c0efd, built without link-time optimization. `small` is valid. `large` is invalid, because 83% of its writes were acknowledged at 1.5 times the load, counting the retry. Neither had a wrong answer.
+The table is of the second 40 s. A scan's parts are means of the median band and of the slowest 1%.
+
+| Phase | Limit | Half, 90%, last | Where the time went | Why the last were last |
+| --- | --- | --- | --- | --- |
+| `small`: preload, by machine | 60 s, its ramp | 97, 114, 121 s | Computing 22%, 30%, 37%. Uplinks 6%, 12%, 31% used. The median machine was idle for 55%, while 67 epochs a second spread the ranges. | Not traced |
+| `small`: scan | 0.35 s | 0.43, 0.70 s, p99 1.04 s. None of 4,978 failed. | Median: lookup 55 ms, connections 84, waiting for responses 154, transfer 119, decoding 16, with 7.6 dials. Slowest 1%: 82, 193, 497, 368, 79. | Partly slower machines: the p99 was 1.38 s through the worst tenth (62% of the CPU withheld), but still 0.97 s through the better half (2%). |
+| `small`: write | 0.16 s | 0.17, 0.19 s, p99 0.26 s | Round trips | |
+| `small`: machines | | | Computing 12%, 15%, 19%. Kernel and tunnels 18%, 20%, 24%. Withheld 2%, 18%, 62%. Disk busy 16%, 36%, 77%. Uplinks 7%, 15%, 32%. The median machine was idle for 67%. | |
+| `large`: preload | 60 s, its ramp | 64, 66, 70 s | The ramp | |
+| `large`: scan | 0.41 s | 0.56, 0.76 s, p99 1.43 s. None of 4,978 failed. | Median: lookup 50 ms, connections 77, waiting for responses and blocks 407, transfer 15, decoding 14, with 11.4 dials. Slowest 1%: 242, 254, 1,331, 69, 100. | Slower machines: the p99 was 2.92 s through the worst tenth (46% withheld), and 0.87 s through the better half (3%). The most popular station had 1.52 s. |
+| `large`: write | 0.38 s | 0.44, 0.64 s, p99 1.19 s. 2 of 29,832 failed. | Round trips. All requests together made 10,100 dials a second. | |
+| `large`: machines | | | Computing 31%, 34%, 37%. Kernel and tunnels 39%, 42%, 44%. Withheld 3%, 13%, 46%. Disk busy 54%, 68%, 86%. Uplinks 20%, 33%, 61%. | |
+
+| Profile | Load | Scan p50, p99 | Scans complete | Writes acknowledged at the first attempt | Idle time of the median machine |
+| --- | --- | --- | --- | --- | --- |
+| `small` | 1, first 40 s | 0.49, 1.18 s | 100% | 100% | 65% |
+| `small` | 1.5 | 0.46, 1.29 s | 100% | 100% | 57% |
+| `large` | 1, first 40 s | 0.59, 1.29 s | 99.98% | 99.97% | 29% |
+| `large` | 1.5 | 1.63 s, infinite | 92% | 72% | 9% |
+
+The p99 is 3.0 and 3.5 times the limit, and misses the goals of 0.7 and 0.9 s. It is lower than at bd50a4c8, but that is no measure of the code: at the 90th percentile the hosts withheld 18% and 13% of the
+CPU time, against 54% and 35% then. The median of `small` did not change. Two figures are worse: the median machine of `large` was 70% busy where it had been 57%, and at 1.5 times the load 72% of the
+writes were acknowledged at once, where the earlier table has 95%.
+
+### What stands in the way
+
+- **Scans on home links still dial their holders.** [Forwarding](forwarded-calls.md) does not apply at this round trip, so the median scan opens 8 to 11 connections. The median machine of `small` is two thirds idle, and its scans wait for round trips.
+- **`large` runs out of CPU at 1.5 times the load**, with 0.4 cores for each peer and its tunnels. The dials rose to 17,800 a second, while the busiest uplink was 63% used. 27% of the most popular station's scans failed, and 5% of the others.
+- **Shared hosts**, for `large`: through the better half of the machines its p99 meets the goal. For `small` it does not.
+- **Missing fragments of `small`** peaked at 12,700, 21,300 and 43,700 in the three steps, with 5 departures in all. None was missing at the audit.
