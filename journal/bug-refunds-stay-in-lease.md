@@ -29,3 +29,9 @@ After the change, 0 of 40 races lost a refund.
 
 Tests: `refused_write_returns_its_bytes_to_the_account`, `put_that_races_with_a_refused_write_does_not_cancel_its_refund`, `unsettled_reservation_is_not_reported_as_usage` and
 `late_settlement_keeps_the_bytes_that_were_earned_during_its_write`. They replace `refund_applies_once_in_any_order`, whose message no longer exists.
+
+## Open: late refunds
+
+A later tester (a model) stored 450 KB in under 5 s, with a rate of 100 KB in 6 s. A refused write that outlasts a period returns bytes that the station has
+already earned back. Both designs of the refund have this. No fix is built. Subtracting all that was earned since the reservation would also charge each refused
+reservation for its round trip, so a flood through ten peers might get nothing. `late_refund_returns_no_bytes_that_were_earned_back` is expected to fail.

@@ -150,6 +150,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the refund returned earned bytes")]
+    fn late_refund_returns_no_bytes_that_were_earned_back() {
+        let ledger = &mut QuotaLedger::default();
+        reserve_bytes(ledger, (1, 1000, None), 0);
+        reserve_bytes(ledger, (2, 1000, Some(0)), 10);
+        reserve_bytes(ledger, (1, 0, Some(0)), 10);
+        let overdraft_bytes = reserve_bytes(ledger, (3, 1000, None), 10);
+        assert_eq!(overdraft_bytes, 1000, "the refund returned earned bytes");
+    }
+
+    #[test]
     fn unsettled_reservation_is_not_reported_as_usage() {
         let ledger = &mut QuotaLedger::default();
         reserve_bytes(ledger, (1, 600, None), 0);
