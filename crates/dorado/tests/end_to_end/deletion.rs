@@ -27,6 +27,8 @@ struct Usage {
     slot_count: u64,
     stored_bytes: u64,
     disk_bytes: u64,
+    /// The part of `disk_bytes` in `store.reserve`, which is filler.
+    reserve_bytes: u64,
 }
 
 async fn fetch_usage(cluster: &Cluster, peer_count: usize) -> Usage {
@@ -36,6 +38,8 @@ async fn fetch_usage(cluster: &Cluster, peer_count: usize) -> Usage {
         usage.slot_count += status.range_count;
         usage.stored_bytes += status.stored_bytes + status.spare_bytes;
         usage.disk_bytes += status.disk_bytes;
+        let reserve_path = cluster.get_peer(index).data_dir.join("store/store.reserve");
+        usage.reserve_bytes += fs::metadata(reserve_path).unwrap().len();
     }
     usage
 }
@@ -63,7 +67,9 @@ async fn key_deleted_while_a_holder_was_down_stays_absent() {
 async fn deleting_every_key_frees_disks_and_ranges_and_old_disks_restore_none() {
     const PEER_COUNT: usize = 16;
     const OLD_PEERS: [usize; 3] = [1, 2, 3];
-    let max_disk_bytes = (512 << 10) * PEER_COUNT as u64;
+    // An idle store keeps up to 128 KiB of unflushed deletions. Its reserve has 128 KiB, and twice those.
+    let (max_used_bytes, max_reserve_bytes) =
+        ((384 << 10) * PEER_COUNT as u64, (384 << 10) * PEER_COUNT as u64);
     let flags = format!("{SHORT_FAILURE_TIMEOUT_FLAG} --range-size 8MB");
     let mut cluster = Cluster::start(PEER_COUNT, &flags).await;
     let mut records = generate_records("large", 1200, 100_000);
@@ -85,7 +91,8 @@ async fn deleting_every_key_frees_disks_and_ranges_and_old_disks_restore_none() 
         let usage = wait_until("one range and almost no bytes remain", async || {
             let usage = fetch_usage(cluster, PEER_COUNT).await;
             ensure!(usage.slot_count == 14 && usage.stored_bytes == 0, "{usage:?}");
-            ensure!(usage.disk_bytes <= max_disk_bytes, "{usage:?}");
+            ensure!(usage.disk_bytes <= usage.reserve_bytes + max_used_bytes, "{usage:?}");
+            ensure!(usage.reserve_bytes <= max_reserve_bytes, "{usage:?}");
             Ok(usage)
         })
         .await;
