@@ -39,7 +39,7 @@ async fn fetch_usage(cluster: &Cluster, peer_count: usize) -> Usage {
         usage.stored_bytes += status.stored_bytes + status.spare_bytes;
         usage.disk_bytes += status.disk_bytes;
         let reserve_path = cluster.get_peer(index).data_dir.join("store/store.reserve");
-        usage.reserve_bytes += fs::metadata(reserve_path).unwrap().len();
+        usage.reserve_bytes += fs::metadata(reserve_path).map_or(0, |metadata| metadata.len());
     }
     usage
 }
@@ -67,9 +67,9 @@ async fn key_deleted_while_a_holder_was_down_stays_absent() {
 async fn deleting_every_key_frees_disks_and_ranges_and_old_disks_restore_none() {
     const PEER_COUNT: usize = 16;
     const OLD_PEERS: [usize; 3] = [1, 2, 3];
-    // An idle store keeps up to 128 KiB of unflushed deletions. Its reserve has 128 KiB, and twice those.
+    // An idle store keeps some deletions unflushed, and its reserve grows by twice their bytes.
     let (max_used_bytes, max_reserve_bytes) =
-        ((384 << 10) * PEER_COUNT as u64, (384 << 10) * PEER_COUNT as u64);
+        ((368 << 10) * PEER_COUNT as u64, (384 << 10) * PEER_COUNT as u64);
     let flags = format!("{SHORT_FAILURE_TIMEOUT_FLAG} --range-size 8MB");
     let mut cluster = Cluster::start(PEER_COUNT, &flags).await;
     let mut records = generate_records("large", 1200, 100_000);
