@@ -30,8 +30,15 @@ After the change, 0 of 40 races lost a refund.
 Tests: `refused_write_returns_its_bytes_to_the_account`, `put_that_races_with_a_refused_write_does_not_cancel_its_refund`, `unsettled_reservation_is_not_reported_as_usage` and
 `late_settlement_keeps_the_bytes_that_were_earned_during_its_write`. They replace `refund_applies_once_in_any_order`, whose message no longer exists.
 
-## Open: late refunds
+## Late refunds
 
-A later tester (a model) stored 450 KB in under 5 s, with a rate of 100 KB in 6 s. A refused write that outlasts a period returns bytes that the station has
-already earned back. Both designs of the refund have this. No fix is built. Subtracting all that was earned since the reservation would also charge each refused
-reservation for its round trip, so a flood through ten peers might get nothing. `late_refund_returns_no_bytes_that_were_earned_back` is expected to fail.
+A later tester (a model) stored 450 KB in under 5 s, with a rate of 100 KB in 6 s. A refused write that outlasted a period returned bytes that the station had
+already earned back. Both designs of the refund had this.
+
+A ledger now keeps the remainder of each unsettled reservation. Earned bytes repay the settled usage first, and then those remainders, oldest first. A settlement refunds only its remainder.
+
+Two simpler rules fail on paper. Subtracting all that was earned since the reservation charges each refused reservation for its round trip, so a flood through ten peers
+might get nothing. One sum of unsettled bytes lets a late refund take those of another reservation.
+
+Tests: `late_refund_returns_no_bytes_that_were_earned_back` was an expected failure. `overlapping_refused_reservations_cost_no_earned_bytes` and
+`late_refund_takes_no_bytes_of_another_unsettled_reservation` cover the simpler rules.
