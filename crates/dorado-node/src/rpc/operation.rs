@@ -122,6 +122,8 @@ pub struct Operation {
     pub progress: Progress,
     /// The priority of its reads and of its first store round at overloaded holders.
     pub priority: Priority,
+    /// True if the time by which this peer wakes up late counts toward the timeout.
+    counts_lag: bool,
     blocking_reason: Mutex<BlockingReason>,
     /// True if another peer had refused this one as revoked before the operation began.
     is_revoked: bool,
@@ -139,6 +141,7 @@ impl Operation {
             timeout,
             progress: Progress::default(),
             priority: Priority::HIGHEST,
+            counts_lag: true,
             blocking_reason: Mutex::default(),
             is_revoked: rpc.get_revocation_refusal().is_some(),
             last_progress: Mutex::new((0, rpc.runtime.now())),
@@ -146,9 +149,10 @@ impl Operation {
         }
     }
 
-    /// Returns an operation for maintenance.
+    /// Returns an operation for maintenance, which lasts the longer the more its peer lags.
     pub fn for_maintenance(rpc: &Rpc, class: TrafficClass) -> Operation {
-        Operation::new(rpc, class, rpc.extend_for_lag(rpc.timing.maintenance_timeout))
+        let timeout = rpc.extend_for_lag(rpc.timing.maintenance_timeout);
+        Operation { counts_lag: false, ..Operation::new(rpc, class, timeout) }
     }
 
     /// Returns how long a step may still wait without progress, and return before the timeout.
@@ -209,7 +213,8 @@ impl Operation {
 
     /// Returns the output of `future`, or the last blocking reason once the timeout passes.
     pub async fn run<F: Future>(&self, future: F) -> Result<F::Output, BlockingReason> {
-        self.run_until_idle(self.timeout, future).await.ok_or_else(|| self.get_blocking_reason())
+        let output = self.run_with_idle_timeout(self.timeout, self.counts_lag, future).await;
+        output.ok_or_else(|| self.get_blocking_reason())
     }
 
     /// Does the same. After the timeout, or if it is dropped, its requests that still wait for the
@@ -221,23 +226,45 @@ impl Operation {
         Ok(output)
     }
 
-    /// Returns the output of `future`, or `None` after `idle_timeout` without progress.
+    /// Returns the output of `future`, or `None` after `idle_timeout` without progress. This peer's lag does not
+    /// count, because the caller's hedge would add load to a starved CPU.
     pub async fn run_until_idle<F: Future>(
         &self,
         idle_timeout: Duration,
         future: F,
     ) -> Option<F::Output> {
-        let mut future = pin!(future);
+        self.run_with_idle_timeout(idle_timeout, false, future).await
+    }
+
+    /// The longest lag never counts, so that one pause of the process fails no request.
+    async fn run_with_idle_timeout<F: Future>(
+        &self,
+        idle_timeout: Duration,
+        counts_lag: bool,
+        future: F,
+    ) -> Option<F::Output> {
+        let (mut future, interval) = (pin!(future), idle_timeout / PROGRESS_CHECK_COUNT);
         let mut chunk_count = self.observe_progress().0;
-        let mut idle_count = 0;
-        while idle_count < PROGRESS_CHECK_COUNT {
-            let interval = idle_timeout / PROGRESS_CHECK_COUNT;
+        let (mut idle_time, mut max_lag) = (Duration::ZERO, Duration::ZERO);
+        loop {
+            let check_time = self.runtime.now() + interval;
             if let Some(output) = self.runtime.run_with_timeout(interval, &mut future).await {
                 return Some(output);
             }
             let previous_count = std::mem::replace(&mut chunk_count, self.observe_progress().0);
-            idle_count = if chunk_count == previous_count { idle_count + 1 } else { 0 };
+            if chunk_count != previous_count {
+                (idle_time, max_lag) = (Duration::ZERO, Duration::ZERO);
+                continue;
+            }
+            idle_time += interval;
+            if counts_lag {
+                let lag = self.runtime.now().saturating_sub(check_time);
+                idle_time += lag.min(max_lag);
+                max_lag = max_lag.max(lag);
+            }
+            if idle_time >= interval * PROGRESS_CHECK_COUNT {
+                return None;
+            }
         }
-        None
     }
 }

@@ -11,6 +11,7 @@ use dorado_core::{
     Direction, Key, KeyInterval,
     quorum::{SLOT_COUNT, STORE_QUORUM},
 };
+use dorado_net::TrafficClass;
 use dorado_node::{
     Condition, Location, Node, Record, RequestError, ScanEvent, ScanRequest, ScanSummary, Write,
     WriteReceipt, WriteRequest,
@@ -30,6 +31,8 @@ pub(super) const HANG_TIMEOUT_COUNT: usize = 8;
 const SCAN_HANG_TIMEOUT_COUNT: usize = 400;
 /// A put or a batch gets one more timeout for this many bytes, because a timeout bounds only the time without progress.
 const VALUE_BYTES_PER_TIMEOUT: usize = 250_000;
+/// Such a further timeout is granted only after one in which the peer has sent this many foreground bytes.
+const MIN_TRANSFER_BYTES: u64 = 16 << 10;
 /// Bytes at the start of a generated value that make it unique.
 const VALUE_ID_BYTES: usize = 4;
 
@@ -42,6 +45,20 @@ pub enum ClientError {
     /// The peer returned an error.
     #[error(transparent)]
     Request(#[from] RequestError),
+}
+
+/// How long a request may run before it counts as hung.
+#[derive(Clone, Copy)]
+struct HangLimit {
+    timeout_count: usize,
+    /// The further timeouts that the request may spend sending.
+    transfer_timeout_count: usize,
+}
+
+impl HangLimit {
+    fn from_timeout_count(timeout_count: usize) -> HangLimit {
+        HangLimit { timeout_count, transfer_timeout_count: 0 }
+    }
 }
 
 type WriteResult = Result<WriteReceipt, RequestError>;
@@ -90,10 +107,8 @@ impl Cluster {
     ) -> Result<WriteReceipt, ClientError> {
         let write: WriteRequest = request.into();
         let cluster = self.clone();
-        let scale = timeout.div_duration_f64(self.0.options.request_timeout).ceil() as usize;
-        let value_bytes = write.write.value.as_ref().map_or(0, Bytes::len);
-        let timeout_count = HANG_TIMEOUT_COUNT * scale + value_bytes / VALUE_BYTES_PER_TIMEOUT;
-        let request = self.run_with_hang_limit(peer, "write", timeout_count, async move |node| {
+        let limit = self.compute_write_limit(std::slice::from_ref(&write), timeout);
+        let request = self.run_with_hang_limit(peer, "write", limit, async move |node| {
             let invocation = cluster.record_writes(std::slice::from_ref(&write));
             let result = node.write(write, timeout).await;
             cluster.record_write_results(invocation, std::slice::from_ref(&result));
@@ -120,20 +135,23 @@ impl Cluster {
     ) -> Result<Vec<WriteResult>, ClientError> {
         let writes: Vec<WriteRequest> = writes.into_iter().map(Into::into).collect();
         let cluster = self.clone();
+        let limit = self.compute_write_limit(&writes, timeout);
+        let request = self.run_with_hang_limit(peer, "write_batch", limit, async move |node| {
+            let invocation = cluster.record_writes(&writes);
+            let results = node.write_batch(writes, timeout).await;
+            cluster.record_write_results(invocation, &results);
+            Ok(results)
+        });
+        request.await
+    }
+
+    fn compute_write_limit(&self, writes: &[WriteRequest], timeout: Duration) -> HangLimit {
         let scale = timeout.div_duration_f64(self.0.options.request_timeout).ceil() as usize;
         let value_bytes: usize = writes.iter().flat_map(|x| &x.write.value).map(Bytes::len).sum();
-        let request = self.run_with_hang_limit(
-            peer,
-            "write_batch",
-            HANG_TIMEOUT_COUNT * scale + value_bytes / VALUE_BYTES_PER_TIMEOUT,
-            async move |node| {
-                let invocation = cluster.record_writes(&writes);
-                let results = node.write_batch(writes, timeout).await;
-                cluster.record_write_results(invocation, &results);
-                Ok(results)
-            },
-        );
-        request.await
+        HangLimit {
+            timeout_count: HANG_TIMEOUT_COUNT * scale,
+            transfer_timeout_count: value_bytes / VALUE_BYTES_PER_TIMEOUT,
+        }
     }
 
     /// Reads `key` through `peer`.
@@ -169,7 +187,8 @@ impl Cluster {
     ) -> Result<(Vec<Record>, ScanSummary), ClientError> {
         let cluster = self.clone();
         let request = async move |node| Ok(cluster.record_scan(node, request).await);
-        self.run_with_hang_limit(peer, "scan", SCAN_HANG_TIMEOUT_COUNT, request).await
+        let limit = HangLimit::from_timeout_count(SCAN_HANG_TIMEOUT_COUNT);
+        self.run_with_hang_limit(peer, "scan", limit, request).await
     }
 
     /// Returns true if the holders of `key` return too few fragments to `peer`.
@@ -196,14 +215,15 @@ impl Cluster {
     where
         F: Future<Output = Result<T, RequestError>> + Send + 'static,
     {
-        self.run_with_hang_limit(peer, name, HANG_TIMEOUT_COUNT, request).await
+        let limit = HangLimit::from_timeout_count(HANG_TIMEOUT_COUNT);
+        self.run_with_hang_limit(peer, name, limit, request).await
     }
 
-    pub(super) async fn run_with_hang_limit<T: Send + 'static, F>(
+    async fn run_with_hang_limit<T: Send + 'static, F>(
         &self,
         peer: usize,
         name: &'static str,
-        timeout_count: usize,
+        mut limit: HangLimit,
         request: impl FnOnce(Node) -> F,
     ) -> Result<T, ClientError>
     where
@@ -216,11 +236,20 @@ impl Cluster {
         process.clone().as_runtime().spawn(async move {
             let (started, timeout) = (cluster.get_time(), cluster.0.options.request_timeout);
             let mut future = pin!(future);
-            for _ in 0..timeout_count {
+            let get_sent_bytes =
+                || cluster.get_network().get_sent_bytes(peer, TrafficClass::Foreground);
+            while limit.timeout_count > 0 {
+                let previous_bytes = get_sent_bytes();
                 if let Some(result) =
                     process.as_runtime().run_with_timeout(timeout, &mut future).await
                 {
                     return drop(sender.send(result));
+                }
+                let is_sending = get_sent_bytes() >= previous_bytes + MIN_TRANSFER_BYTES;
+                if is_sending && limit.transfer_timeout_count > 0 {
+                    limit.transfer_timeout_count -= 1;
+                } else {
+                    limit.timeout_count -= 1;
                 }
             }
             let detail = format!("{name} through p{peer} at {started:?}, with timeout {timeout:?}");

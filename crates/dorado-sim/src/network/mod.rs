@@ -226,6 +226,11 @@ impl Network {
         drop(state);
     }
 
+    /// Returns the bytes of `class` that the process of host `index` has sent.
+    pub(crate) fn get_sent_bytes(&self, index: usize, class: TrafficClass) -> u64 {
+        self.state.lock().hosts[index].counters.sent_bytes[class.get_counter_index()]
+    }
+
     /// Returns the number of requests and responses delivered so far.
     pub fn get_message_count(&self) -> u64 {
         self.state.lock().delivered_message_count

@@ -281,7 +281,6 @@ fn coordinator_on_a_saturated_machine_refuses_without_calls_while_repair_continu
 
 /// Each wake-up of the coordinator is a whole timeout late, as on a starved CPU.
 #[test]
-#[should_panic(expected = "the put took")]
 fn put_ends_near_its_timeout_although_its_coordinator_is_starved() {
     run_on_range(14, async |cluster, holders, _| {
         put_value(cluster, holders[0], KEY).await;
@@ -299,6 +298,9 @@ fn put_ends_near_its_timeout_although_its_coordinator_is_starved() {
         };
         let first = futures::future::select(Box::pin(put), Box::pin(starve_coordinator)).await;
         let has_ended = matches!(first, futures::future::Either::Left(_));
+        drop(first);
         assert!(has_ended, "the put took 4 timeouts");
+        process.resume();
+        holders[9..].iter().for_each(|&peer| cluster.start_peer(peer));
     });
 }
