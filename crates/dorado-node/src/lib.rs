@@ -38,6 +38,7 @@ mod rpc;
 #[cfg(test)]
 mod stored_records;
 mod supervisor;
+mod watched_value;
 
 pub use api::*;
 pub use config::{

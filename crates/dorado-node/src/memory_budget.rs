@@ -15,7 +15,9 @@ use std::{
 use bytes::Bytes;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
+
+use crate::watched_value::WatchedValue;
 
 /// The largest account of a small request.
 const MAX_SMALL_BYTES: usize = 256 << 10;
@@ -55,7 +57,7 @@ impl MemoryBudget {
         Arc::new(MemoryAccount {
             budget: self.clone(),
             usage: Mutex::default(),
-            waiter_count: watch::Sender::new(0),
+            waiter_count: WatchedValue::new(0),
         })
     }
 
@@ -88,7 +90,7 @@ impl Usage {
 pub struct MemoryAccount {
     budget: Arc<MemoryBudget>,
     usage: Mutex<Usage>,
-    waiter_count: watch::Sender<usize>,
+    waiter_count: WatchedValue<usize>,
 }
 
 impl MemoryAccount {
@@ -131,8 +133,7 @@ impl MemoryAccount {
 
     /// Completes once a charge is waiting for room, or with `is_blocked` false, once none is.
     async fn wait_until_blocked(&self, is_blocked: bool) {
-        let mut waiter_count = self.waiter_count.subscribe();
-        drop(waiter_count.wait_for(|count| (*count > 0) == is_blocked).await);
+        self.waiter_count.wait_until(|count| (*count > 0) == is_blocked).await;
     }
 
     fn try_add_usage(
@@ -164,7 +165,7 @@ impl MemoryAccount {
             Ok(charge) => return charge,
             Err(priority) => priority,
         };
-        self.waiter_count.send_modify(|count| *count += 1);
+        self.waiter_count.update_value(|count| *count += 1);
         let _waiter = Waiter(self);
         let _queue_guard = match priority {
             Priority::Admission => Some(self.budget.admission_queue.lock().await),
@@ -185,7 +186,7 @@ struct Waiter<'a>(&'a MemoryAccount);
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
-        self.0.waiter_count.send_modify(|count| *count -= 1);
+        self.0.waiter_count.update_value(|count| *count -= 1);
     }
 }
 

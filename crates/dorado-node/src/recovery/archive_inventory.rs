@@ -137,12 +137,13 @@ impl Recovery {
     }
 
     /// Adds to `sources` the archives from `start` of its holders, of `known`, and of the peers that have registered
-    /// with any of those. Returns the absent peers that may have some.
+    /// with any of those. Returns the absent peers that may have some. Each peer first adopts `descriptors`.
     async fn collect_archives(
         &self,
         sources: &mut ArchiveSources,
         start: &Key,
         known: Vec<Contact>,
+        descriptors: Vec<Arc<Descriptor>>,
     ) -> AbsentPeers {
         let interval = KeyInterval { start: start.clone(), end: sources.end.clone() };
         let holders = sources.descriptors.iter().flat_map(|descriptor| descriptor.list_members());
@@ -151,7 +152,7 @@ impl Recovery {
         let mut absent = AbsentPeers::default();
         while !unasked.is_empty() && !sources.descriptors.is_empty() {
             unasked.retain(|peer| asked.insert(peer.id));
-            let (interval, descriptors) = (interval.clone(), sources.descriptors.clone());
+            let (interval, descriptors) = (interval.clone(), descriptors.clone());
             let outcomes =
                 self.wait_for_archives(&unasked, FindArchives { interval, descriptors }).await;
             unasked.clear();
@@ -180,13 +181,15 @@ impl Recovery {
         let mut sources = self.list_replaced_ranges(interval).await?;
         let known =
             Vec::from_iter(self.ring.get_table().list_others().map(|record| record.contact));
-        let absent = self.collect_archives(&mut sources, &interval.start, known).await;
+        let descriptors = sources.descriptors.clone();
+        let absent = self.collect_archives(&mut sources, &interval.start, known, descriptors).await;
         let subject = format!("the archive of {interval:?}");
         self.check_obstacle(Obstacle { peers: absent, minimum_count: 1 }, subject).await?;
         Ok(sources)
     }
 
-    /// Finds the registered archives of all of `interval` whose peers answer.
+    /// Finds the registered archives of all of `interval` whose peers answer. Every peer with an archive repeats that
+    /// for ever, so it sends no descriptors, which would take most of a slow uplink.
     pub(super) async fn survey_archives(
         &self,
         interval: &KeyInterval,
@@ -199,7 +202,7 @@ impl Recovery {
             sources.descriptors.extend(next.descriptors);
             (sources.end, sources.next_key) = (next.end, next.next_key);
         }
-        self.collect_archives(&mut sources, &interval.start, Vec::new()).await;
+        self.collect_archives(&mut sources, &interval.start, Vec::new(), Vec::new()).await;
         Ok(sources)
     }
 

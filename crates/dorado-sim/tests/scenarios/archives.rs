@@ -162,6 +162,20 @@ async fn fork_range(cluster: &Cluster) -> usize {
 }
 
 #[test]
+fn periodic_surveys_of_archives_send_short_requests() {
+    run_outside_history(ClusterOptions::default(), async |cluster| {
+        fork_range(cluster).await;
+        let lengths = record_requests(cluster, |message, request| {
+            let is_survey = matches!(request, Request::Peer(PeerRequest::FindArchives(_)));
+            is_survey.then_some(message.payload.len())
+        });
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        let max_length = lengths.lock().iter().copied().max().unwrap();
+        assert!(max_length < 100, "a request has {max_length} bytes");
+    });
+}
+
+#[test]
 fn forced_declaration_during_a_partition_loses_no_write() {
     run_outside_history(build_options(1000), async |cluster| {
         let peer = fork_range(cluster).await;

@@ -9,12 +9,13 @@ use std::{pin::pin, sync::Arc};
 use dorado_core::{Direction, KeyInterval, MAX_KEY_BYTES, page::PAGE_BYTES};
 use dorado_net::ResponseMeter;
 use futures::future::{Either, select};
-use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{PageRequest, RecordPage, page::compute_byte_limit};
 use crate::{
     MemoryAccount, MemoryCharge, Record, ScanRequest, attach_guard,
     coordinator::{Coordinator, WorkPermit},
+    watched_value::WatchedValue,
 };
 
 /// The pages of unknown size that are read at a time.
@@ -61,7 +62,7 @@ impl UnmeasuredPages {
 pub struct PageAccount<'a> {
     pub account: &'a Arc<MemoryAccount>,
     /// For a scan: the keys that its consumer has not passed, and those that its part has not sent.
-    pub position: Option<(&'a watch::Receiver<KeyInterval>, &'a KeyInterval)>,
+    pub position: Option<(&'a WatchedValue<KeyInterval>, &'a KeyInterval)>,
 }
 
 impl<'a> From<&'a Arc<MemoryAccount>> for PageAccount<'a> {
@@ -84,13 +85,13 @@ impl PageAccount<'_> {
                 unconsumed.extend(unsent).get_first_bound(direction)
                     == unsent.get_first_bound(direction)
             };
-            if !is_needed(&unconsumed.borrow()) {
+            if !is_needed(&unconsumed.get_value()) {
                 match self.account.try_charge_read_ahead(byte_count) {
                     Some(charge) => return charge,
                     None => *work_permit = None,
                 }
             }
-            drop(unconsumed.clone().wait_for(is_needed).await);
+            unconsumed.wait_until(is_needed).await;
         }
         self.account.charge_bytes(byte_count).await
     }

@@ -29,10 +29,10 @@ impl Scan {
         is_piece: bool,
         pages: &Sender<RecordPage>,
     ) -> Option<Vec<KeyInterval>> {
-        let mut failures = self.has_failure.subscribe();
-        let failure = failures.wait_for(|has_failure| *has_failure && !is_piece).map(drop);
+        let failure =
+            async { if is_piece { pending().await } else { self.has_failure.wait().await } };
         select(pin!(pages.reserve().map(drop)), pin!(failure)).await;
-        self.has_failure.borrow().then_some(())?;
+        self.has_failure.get()?;
         Some(self.list_known_ranges(unread)).filter(|parts| parts.len() > usize::from(is_piece))
     }
 
@@ -46,7 +46,7 @@ impl Scan {
         if limit.is_some() {
             return pending().await;
         }
-        _ = self.has_failure.subscribe().wait_for(|has_failure| *has_failure).await;
+        self.has_failure.wait().await;
         loop {
             self.coordinator.runtime.sleep(self.coordinator.timing.max_retry_delay).await;
             let parts = self.list_known_ranges(unread);

@@ -46,7 +46,6 @@ use parking_lot::Mutex;
 use tokio::sync::{
     OwnedSemaphorePermit, SetOnce,
     mpsc::{self, Receiver, Sender},
-    watch,
 };
 
 use self::{
@@ -60,6 +59,7 @@ use super::{
 };
 use crate::{
     MemoryAccount, MemoryCharge, Record, ScanEvent, ScanRequest, ScanSummary, rpc::Operation,
+    watched_value::WatchedValue,
 };
 
 /// The pages of one range that are read at a time.
@@ -101,11 +101,11 @@ struct Scan {
     /// Room for one page, so that a scan that has started does not wait for other requests.
     reservation: OnceLock<MemoryCharge>,
     /// The keys from the page that the consumer has asked for last.
-    unconsumed: watch::Receiver<KeyInterval>,
+    unconsumed: Arc<WatchedValue<KeyInterval>>,
     /// True from a timeout until the next page that is read.
     has_timed_out: AtomicBool,
-    /// True once any page has had a failure.
-    has_failure: watch::Sender<bool>,
+    /// Set once any page has had a failure.
+    has_failure: SetOnce<()>,
     window: ReadAhead,
     block_request_lock: tokio::sync::Mutex<u64>,
     permits: ScanPermits,
@@ -124,7 +124,7 @@ impl Scan {
     async fn choose_timeout(&self, rectangle: &Rectangle) -> Duration {
         let coordinator = &self.coordinator;
         let timeout = self.request.timeout;
-        if !*self.has_failure.borrow() {
+        if !self.has_failure.initialized() {
             return timeout;
         }
         let has_timed_out = self.has_timed_out.load(Ordering::Relaxed);
@@ -215,7 +215,7 @@ impl Scan {
             Ok(route) => Ok(route.rectangle.interval),
             Err(blocking_reason) => {
                 self.has_timed_out.store(true, Ordering::Relaxed);
-                self.has_failure.send_replace(true);
+                _ = self.has_failure.set(());
                 let gap = coordinator.ring.get_directory().find_leading_part(&rectangle, direction);
                 Err(create_failure(gap, blocking_reason))
             }
@@ -356,7 +356,7 @@ impl Scan {
                     ends_timeout = (self.coordinator.runtime.now() - page_start) / 2;
                 }
                 permit.send(page);
-                let has_failure = *self.has_failure.borrow();
+                let has_failure = self.has_failure.initialized();
                 if limit.is_some() && has_failure && !merge.is_finished() {
                     return remainder;
                 }
@@ -454,13 +454,13 @@ impl Scan {
             priority: self.choose_priority(unsent),
             range_end,
         };
-        let position = Some((&self.unconsumed, unsent));
+        let position = Some((&*self.unconsumed, unsent));
         let account = self.account.as_ref().map(|account| PageAccount { account, position });
         let page = self.coordinator.read_charged_page(&request, account, Some(permit)).await;
         if let Some(page) = &page {
             if page.is_refused {
                 debug_assert!(
-                    self.unconsumed.borrow().eq(&self.request.interval),
+                    self.unconsumed.get_value() == self.request.interval,
                     "a scan is refused after its first page"
                 );
                 drop(self.admission.refusal.set(page.missing[0].reason.clone()));
@@ -476,7 +476,7 @@ impl Scan {
             }
             self.record_deletions(page);
             if page.has_failure() {
-                self.has_failure.send_replace(true);
+                _ = self.has_failure.set(());
             }
             self.window.record_page(page.has_failure());
             let has_timed_out = page.records.is_empty() && page.has_failure();
@@ -510,7 +510,7 @@ struct Consumer {
     coverage: Coverage,
     /// The keys after the last page.
     remainder: Option<KeyInterval>,
-    unconsumed: watch::Sender<KeyInterval>,
+    unconsumed: Arc<WatchedValue<KeyInterval>>,
     deletions: Arc<Mutex<Deletions>>,
     trace: Arc<Trace>,
     summary: ScanSummary,
@@ -543,7 +543,7 @@ impl Consumer {
     /// Returns the first page of `remainder`. If that waits for memory for the whole timeout, the
     /// scan ends, and all of `remainder` is missing.
     async fn receive_further_page(&mut self, remainder: KeyInterval) -> Option<RecordPage> {
-        self.unconsumed.send_replace(remainder.clone());
+        self.unconsumed.update_value(|unconsumed| *unconsumed = remainder.clone());
         let (account, runtime) = (self.account.clone(), self.runtime.clone());
         let timeout = self.request.timeout;
         let overload = async {
@@ -645,16 +645,16 @@ impl Coordinator {
         let runtime = self.runtime.clone();
         let start = runtime.now();
         let trace = Trace::new(move || runtime.now() - start);
-        let unconsumed = watch::Sender::new(interval.clone());
+        let unconsumed = Arc::new(WatchedValue::new(interval.clone()));
         let scan = Scan {
             coordinator: self.clone(),
             request: request.clone(),
             uses_caches,
             account: account.clone(),
             reservation: OnceLock::new(),
-            unconsumed: unconsumed.subscribe(),
+            unconsumed: unconsumed.clone(),
             has_timed_out: false.into(),
-            has_failure: watch::Sender::new(false),
+            has_failure: SetOnce::new(),
             window: ReadAhead::default(),
             block_request_lock: Default::default(),
             permits: ScanPermits::new(&request, priority),
