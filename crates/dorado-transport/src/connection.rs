@@ -346,6 +346,10 @@ impl Connection {
         let to_error =
             || ConnectionError::Protocol(format!("answer to unknown call_id {}", header.call_id));
         let mut state = self.state.lock();
+        // `close` has failed the calls, and the driver has not stopped yet.
+        if state.phase == Phase::Closed {
+            return Ok(());
+        }
         state.record_round_trip(header.call_id);
         let Some(message) = message else {
             let call = state.calls.get_mut(&header.call_id).ok_or_else(to_error)?;

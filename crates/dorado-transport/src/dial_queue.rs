@@ -39,11 +39,22 @@ struct Backoff {
     retry_at: Instant,
 }
 
+/// Orders the waiting dials of the control and foreground classes.
+#[derive(Clone, Copy, Hash, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum DialUrgency {
+    /// Dials that have started wait for its destination to introduce them.
+    Relay,
+    Awaited,
+    /// Its callers have left, as after a quorum, or it has no call.
+    Unawaited,
+}
+
 struct WaitingDial {
     connection_id: u64,
     destination: Destination,
     /// The highest class among its calls.
     class: TrafficClass,
+    urgency: DialUrgency,
     /// When it was queued or, if later, when its backoff ends.
     ready_at: Instant,
 }
@@ -73,6 +84,8 @@ pub(crate) struct DialQueue {
     tokens: f64,
     refilled_at: Instant,
     waiting: Vec<WaitingDial>,
+    /// Control or foreground.
+    last_started_class: TrafficClass,
     backoffs: FxHashMap<DialKey, Backoff>,
 }
 
@@ -84,6 +97,7 @@ impl DialQueue {
             tokens: f64::INFINITY,
             refilled_at: Instant::now(),
             waiting: Vec::new(),
+            last_started_class: TrafficClass::Foreground,
             backoffs: FxHashMap::default(),
         }
     }
@@ -106,7 +120,30 @@ impl DialQueue {
         let backoff = self.backoffs.get(&(destination.address, destination.peer));
         let ready_at = Instant::now() + delay;
         let ready_at = backoff.map_or(ready_at, |backoff| backoff.retry_at.max(ready_at));
-        self.waiting.push(WaitingDial { connection_id, destination, class, ready_at });
+        let urgency = DialUrgency::Awaited;
+        self.waiting.push(WaitingDial { connection_id, destination, class, urgency, ready_at });
+    }
+
+    /// `get_urgency` takes the connection id and the destination of each waiting dial.
+    pub fn update_urgencies(&mut self, get_urgency: impl Fn(u64, Destination) -> DialUrgency) {
+        for dial in self.waiting.iter_mut().filter(|dial| !dial.class.is_background()) {
+            dial.urgency = get_urgency(dial.connection_id, dial.destination);
+        }
+    }
+
+    /// Sorts by class, but lets control and foreground dials of one urgency alternate. Otherwise a
+    /// peer's gossip and surveys would take every socket that its client waits for.
+    fn sort_dials(&mut self) {
+        self.waiting.sort_by_key(|dial| (dial.class, dial.connection_id));
+        let mut dial_counts = FxHashMap::default();
+        self.waiting.sort_by_cached_key(|dial| {
+            if dial.class.is_background() {
+                return (Some(dial.class), DialUrgency::Awaited, 0, false);
+            }
+            let index = dial_counts.entry((dial.urgency, dial.class)).or_insert(0);
+            *index += 1;
+            (None, dial.urgency, *index, dial.class == self.last_started_class)
+        });
     }
 
     /// Raises the class of a waiting dial to `class`. Returns true if that changed it.
@@ -167,14 +204,14 @@ impl DialQueue {
         self.backoffs.insert(key, Backoff { failure_count, cost, retry_at });
     }
 
-    /// Removes the dials that start now, highest class first, and those that have waited too long.
+    /// Removes the dials that start now, and those that have waited too long.
     pub fn poll_dials(&mut self, capacity: DialCapacity) -> DialSchedule {
         let now = Instant::now();
         let elapsed_seconds = (now - std::mem::replace(&mut self.refilled_at, now)).as_secs_f64();
         let max_tokens = FOREGROUND_DIAL_TOKENS + DIAL_BURST_SECONDS * self.dials_per_second;
         self.tokens = max_tokens.min(self.tokens + elapsed_seconds * self.dials_per_second);
         let mut schedule = DialSchedule::default();
-        self.waiting.sort_by_key(|dial| dial.class);
+        self.sort_dials();
         self.waiting.retain(|dial| {
             let (required_tokens, max_count) = match dial.class.is_background() {
                 true => (FOREGROUND_DIAL_TOKENS + 1.0, capacity.background_count),
@@ -186,6 +223,9 @@ impl DialQueue {
                 dial.ready_at
             } else if has_token && schedule.started.len() < max_count {
                 self.tokens -= 1.0;
+                if !dial.class.is_background() {
+                    self.last_started_class = dial.class;
+                }
                 schedule.started.push((dial.connection_id, dial.destination));
                 return false;
             } else if now >= deadline {

@@ -119,7 +119,7 @@ impl HandshakeSlot {
     pub fn reserve(shared: &Arc<Shared>, source: IpAddr) -> Option<HandshakeSlot> {
         let mut pool = shared.pool.lock();
         let (id, eviction) =
-            pool.has_room_for_handshake().then(|| pool.handshakes.add_handshake(source))?;
+            pool.has_room_for_handshake(source).then(|| pool.handshakes.add_handshake(source))?;
         Some(HandshakeSlot { shared: shared.clone(), id: Some(id), eviction })
     }
 

@@ -25,7 +25,7 @@ use super::{
     page_window::{ROOM_POLL_INTERVAL, Reservation},
     prefetch::PrefetchCall,
     referral::{adjust_for_forwarders, fetch_referred_fragments, list_forwarding_sources},
-    source_speeds::count_received_bytes,
+    source_speeds::{adjust_for_connection_limit, count_received_bytes},
     sources::choose_hedge_policy,
 };
 use crate::{
@@ -294,6 +294,7 @@ impl BlockFetch<'_> {
         let (all_keys, unspared_keys) = (KeyInterval::default(), holders.unite_unspared_keys());
         let mut speeds = self.speeds.estimate_speeds(ring, sources, holders);
         let is_saturated = adjust_for_forwarders(ring, descriptor, holders, sources, &mut speeds);
+        adjust_for_connection_limit(ring, holders, sources, &mut speeds);
         let describe_source = |(index, source): (usize, &Source)| {
             let (peer, slot_index) = (source.holder.id, source.fragment_index);
             let is_avoided = ring.rpc.get_health().is_avoided(peer, ring.runtime.now());

@@ -42,6 +42,10 @@ const UNREPORTED_UPLINK_DIVISOR: u64 = 2;
 const MAX_INLINE_TRANSFER_TIME: Duration = Duration::from_millis(200);
 /// A measured rate understates an uplink: it includes slow start, and this peer's shared downlink.
 const MEASURED_RATE_FACTOR: f64 = 4.0;
+/// The connections that one page may use: its holders, spares and forwarders, and their relays.
+const PAGE_CONNECTION_COUNT: usize = 4 * SLOT_COUNT;
+/// With room for fewer, a dial first waits for other connections to close, and then closes some that are in use.
+const EVICTING_DIAL_LATENCY: Duration = Duration::from_millis(600);
 /// A reader's own store.
 const LOCAL_SPEED: SourceSpeed = SourceSpeed { latency: Duration::ZERO, bytes_per_second: 1e9 };
 
@@ -225,5 +229,25 @@ impl SourceSpeeds {
             SourceSpeed { latency, bytes_per_second }
         };
         sources.iter().enumerate().map(estimate_speed).collect()
+    }
+}
+
+/// Adds to `speeds` the time that each of `sources` without a connection waits for this peer's connection limit.
+pub(super) fn adjust_for_connection_limit(
+    ring: &Ring,
+    holders: &HolderReports,
+    sources: &[Source],
+    speeds: &mut [SourceSpeed],
+) {
+    let required_count = PAGE_CONNECTION_COUNT.min(ring.get_table().estimate_peer_count());
+    if ring.rpc.get_connection_capacity() >= required_count {
+        return;
+    }
+    for (index, (Source { holder, .. }, speed)) in sources.iter().zip(speeds).enumerate() {
+        // A holder may have answered through a proxy.
+        let has_answered = holders.reports.get(index).is_some_and(Option::is_some);
+        if holder.id != ring.get_id() && !has_answered && !ring.is_connected(holder.id) {
+            speed.latency += EVICTING_DIAL_LATENCY;
+        }
     }
 }

@@ -13,10 +13,10 @@ use dorado_core::{Contact, PeerId};
 use dorado_net::{CallError, Destination};
 use futures::FutureExt;
 use rand::seq::SliceRandom;
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, task::JoinSet};
 
 use super::{
-    direct_start::spawn_punch,
+    direct_start::{PublicEndpoint, spawn_punch},
     handshake::{HandshakeOffer, OfferedHandshake, answer_offer},
     reachability::is_private,
     service::{ConnectReply, Dialler, Request, call_connection, call_service},
@@ -201,6 +201,20 @@ async fn dial_through_relay(
     }
 }
 
+/// Tells the pool the address in `reply`, from which the target of the connection `id` will dial back.
+/// The reply takes two hops, and the dial-back three.
+fn spawn_dial_back_admission(
+    shared: Arc<Shared>,
+    id: u64,
+    reply: impl Future<Output = Result<Option<PublicEndpoint>, CallError>> + Send + 'static,
+) -> JoinSet<()> {
+    JoinSet::from_iter([async move {
+        if let Ok(Some(endpoint)) = reply.await {
+            shared.pool.lock().expect_dial_back(id, endpoint.address.ip());
+        }
+    }])
+}
+
 /// Returns `None` if the target requires an offer, because it cannot dial this peer.
 async fn request_introduction(
     shared: &Arc<Shared>,
@@ -225,7 +239,7 @@ async fn request_introduction(
     let mut relay_connection = None;
     let reply = {
         let mut pool = shared.pool.lock();
-        pool.start_introduction(id, target);
+        pool.start_introduction(id, target, relay);
         // The relay has replaced any older connection with the new session, so that one is kept.
         match relay_session {
             Some(session) => {
@@ -241,14 +255,19 @@ async fn request_introduction(
             }
         }
     };
-    let _punch_task = handshake.as_ref().and(shared.nat.get_public_endpoint()).map(|_| {
+    let find_endpoint = || {
         let request = Request::FindEndpoint(target);
-        let endpoint = match &relay_connection {
+        match &relay_connection {
             Some(connection) => call_connection(connection, &request).left_future(),
             None => call_service(shared, destination, &request).right_future(),
-        };
-        spawn_punch(shared.clone(), endpoint)
-    });
+        }
+    };
+    let _endpoint_task = match handshake {
+        Some(_) => {
+            shared.nat.get_public_endpoint().map(|_| spawn_punch(shared.clone(), find_endpoint()))
+        }
+        None => Some(spawn_dial_back_admission(shared.clone(), id, find_endpoint())),
+    };
     // The other dials of the same read first put their calls on the connections to their relays.
     tokio::task::yield_now().await;
     shared.pool.lock().evict_excess_connections(None);

@@ -137,3 +137,14 @@ async fn bind_errors_name_their_cause() {
         assert!(error.to_string().contains(&expected), "{error}");
     }
 }
+
+#[tokio::test]
+async fn answer_that_follows_the_closure_is_no_protocol_violation() {
+    use crate::{connection::Connection, frame::*, outbox::*};
+    let connection =
+        Arc::new(Connection::new(0, Outbox::new(Arc::default(), TotalLimits::new(None))));
+    let _call = connection.submit_call(FrameKind::Request, Control, Bytes::new(), None).unwrap();
+    connection.close(&CallError::Refused("this peer was paused".into()));
+    let header = Header { call_id: 1, ..Header::new_signal(FrameKind::Response) };
+    connection.handle_answer(Frame { header, message: Some(Bytes::new()) }).unwrap();
+}

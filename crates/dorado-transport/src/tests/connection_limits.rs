@@ -6,9 +6,9 @@ use tokio::net::TcpSocket;
 use super::*;
 use crate::tls::Session;
 
-const LIMIT: usize = 32;
+pub(super) const LIMIT: usize = 32;
 
-async fn start_limited_peer() -> TestPeer {
+pub(super) async fn start_limited_peer() -> TestPeer {
     let options = TransportOptions { max_connection_count: LIMIT, ..create_options(LONG_TIMEOUT) };
     TestPeer::start_with(options).await
 }
@@ -121,7 +121,7 @@ async fn calls_that_are_dropped_during_their_dials_reserve_no_connections() {
 }
 
 /// Returns the servers of `count` calls of `client`, which they hold.
-async fn hold_control_calls(client: &TestPeer, count: usize) -> Vec<TestPeer> {
+pub(super) async fn hold_control_calls(client: &TestPeer, count: usize) -> Vec<TestPeer> {
     let servers = join_all((0..count).map(|_| TestPeer::start())).await;
     for server in &servers {
         tokio::spawn(client.call(server.destination, Control, "hold".into(), None));
@@ -130,18 +130,39 @@ async fn hold_control_calls(client: &TestPeer, count: usize) -> Vec<TestPeer> {
     servers
 }
 
-#[tokio::test]
-async fn dials_that_wait_for_introductions_get_room_before_new_dials() {
-    let (client, relay) = (start_limited_peer().await, TestPeer::start().await);
+/// Returns the relay and the calls of 4 dials of `client`, which wait for their introductions for ever.
+async fn start_stalled_introductions(client: &TestPeer) -> impl Sized + use<> {
+    let relay = TestPeer::start().await;
     let proxy = Proxy::start(relay.destination).await;
     client.assert_echo(proxy.destination).await;
     proxy.delay.send_replace(LONG_TIMEOUT);
-    let _calls = [1, 2, 3, 4].map(|byte| {
+    let calls = [1, 2, 3, 4].map(|byte| {
         let peer = Some(PeerId([byte; 16]));
         client.send_request(Destination { peer, ..proxy.destination }, "echo")
     });
     let pool = &client.get_shared().pool;
     wait_until("4 dials wait for the relay", || pool.lock().count_introductions() == 4).await;
+    (relay, proxy, calls)
+}
+
+#[tokio::test]
+async fn other_peers_take_no_socket_that_a_dial_waits_for() {
+    let client = start_limited_peer().await;
+    let _introductions = start_stalled_introductions(&client).await;
+    let _servers = hold_control_calls(&client, LIMIT - 6).await;
+    let other = TestPeer::start().await;
+    let _call = client.send_request(other.destination, "echo");
+    assert_eq!(client.get_counters().waiting_dial_count, 1);
+
+    let stranger = TestPeer::start_with(create_options(5 * SHORT_TIMEOUT)).await;
+    let result = stranger.send_request(client.destination, "echo").await;
+    assert_error(result, CallError::Refused, "at its connection limit");
+}
+
+#[tokio::test]
+async fn dials_that_wait_for_introductions_get_room_before_new_dials() {
+    let client = start_limited_peer().await;
+    let _introductions = start_stalled_introductions(&client).await;
     let servers = hold_control_calls(&client, LIMIT - 6).await;
 
     let other = TestPeer::start().await;
@@ -162,4 +183,39 @@ async fn connection_that_carries_own_relayed_packets_is_not_closed_for_a_dial() 
     pool.record_own_packets(relay_id);
     pool.reclaim_connections(1);
     assert!(pool.find_path(relay_id).is_some());
+}
+
+#[tokio::test]
+async fn awaited_dial_overtakes_those_whose_callers_have_left() {
+    let client = start_limited_peer().await;
+    let servers = hold_control_calls(&client, LIMIT - 1).await;
+    let others = join_all((0..8).map(|_| TestPeer::start())).await;
+    others.iter().for_each(|other| drop(client.send_request(other.destination, "hold")));
+    let holder = TestPeer::start().await;
+    let _call = client.send_request(holder.destination, "hold");
+    servers[0].release_requests();
+    let count_requests = || others.iter().map(TestPeer::get_request_count).sum::<usize>();
+    wait_until("one dial starts", || holder.get_request_count() + count_requests() > 0).await;
+    assert_eq!(holder.get_request_count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reserved_connections_and_those_to_relays_leave_room_for_a_dial() {
+    // The clock stands still while a blocking task runs, so no reservation expires.
+    let (_clock_guard, receiver) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || receiver.recv());
+    let reader = start_limited_peer().await;
+    let peers = join_all((0..LIMIT - 1).map(|_| TestPeer::start())).await;
+    let (relays, holders) = peers.split_at(11);
+    for relay in relays {
+        reader.call(relay.destination, Control, "echo".into(), None).await.unwrap();
+        reader.get_shared().pool.lock().record_own_packets(relay.destination.peer.unwrap());
+    }
+    for holder in holders {
+        reader.assert_echo(holder.destination).await;
+    }
+    let is_connected =
+        |peer: &&TestPeer| reader.find_path(peer.destination.peer.unwrap()).is_some();
+    // The idle limit of 25 is exceeded only by the newest connection.
+    assert_eq!([relays, holders].map(|peers| peers.iter().filter(is_connected).count()), [11, 15]);
 }

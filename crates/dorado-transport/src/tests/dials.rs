@@ -49,6 +49,16 @@ async fn dials_start_in_the_order_of_their_highest_class() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn control_and_foreground_dials_share_scarce_sockets() {
+    let mut queue = DialQueue::new(&create_options(LONG_TIMEOUT));
+    push_dials(&mut queue, 0..2, Foreground);
+    push_dials(&mut queue, 2..6, Control);
+    let capacity = DialCapacity { foreground_count: 1, background_count: 0 };
+    let started_ids = [(); 6].map(|()| queue.poll_dials(capacity).started[0].0);
+    assert_eq!(started_ids, [2, 0, 3, 1, 4, 5]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn backoff_doubles_up_to_a_limit_that_depends_on_the_cost() {
     let mut queue = DialQueue::new(&create_options(Duration::from_millis(3200)));
     let destination = create_destination(0);

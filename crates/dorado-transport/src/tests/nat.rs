@@ -406,6 +406,20 @@ async fn dialler_sends_a_packet_to_the_registered_address_of_its_target() {
 }
 
 #[tokio::test]
+async fn dial_back_gets_the_room_that_other_peers_are_refused() {
+    use super::connection_limits::{LIMIT, hold_control_calls, start_limited_peer};
+    let relay = start_public_peer(32).await;
+    let (caller, callee) = (start_limited_peer().await, start_relayed_peer(&relay).await);
+    let is_observed = || exchange_public_address(callee.get_shared(), None).is_some();
+    wait_until("the address is observed", is_observed).await;
+    crate::nat::register_once(callee.get_shared(), relay.destination).await.unwrap();
+    tokio::spawn(caller.call(relay.destination, Control, "hold".into(), None));
+    let _servers = hold_control_calls(&caller, LIMIT - 3).await;
+    let destination = Destination { peer: callee.destination.peer, ..relay.destination };
+    timeout(WAIT_TIMEOUT, caller.assert_echo(destination)).await.expect("the call ends");
+}
+
+#[tokio::test]
 async fn direct_path_that_passes_packets_in_one_direction_is_not_tried_again() {
     let ([relay, caller, callee], address) = start_observed_pair(5 * SHORT_TIMEOUT).await;
     let socket = UdpSocket::bind(get_loopback_address()).await.unwrap();

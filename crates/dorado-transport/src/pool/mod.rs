@@ -4,8 +4,9 @@
 //! before it drains or fails. So a call never lands on a closing connection, and a caller that sees
 //! a failure dials afresh.
 
+mod limits;
+
 use std::{
-    cmp::Reverse,
     net::SocketAddr,
     sync::{
         Arc,
@@ -19,23 +20,17 @@ use dorado_net::{CallError, ConnectionLimits, Destination, PathKind, TrafficClas
 use rustc_hash::FxHashMap;
 use tokio::{sync::Notify, time::Instant};
 
+use self::limits::Introduction;
 use crate::{
     TransportOptions,
     connection::Connection,
     credentials::PeerIdentity,
-    dial_queue::{DialCapacity, DialKey, DialQueue, FailureCost, MAX_WAITING_DIALS},
+    dial_queue::{DialKey, DialQueue, FailureCost, MAX_WAITING_DIALS},
     listener::Handshakes,
     outbox::{Outbox, TotalLimits, TotalQueuedBytes},
     tls::{ConnectionError, Session},
 };
 
-const MAX_RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
-/// The polls of blocked dials in one reclaim interval.
-const RECLAIM_POLL_COUNT: u32 = 20;
-/// How long a foreground call reserves its connection. It covers the dials of a cold read.
-const RESERVATION_DURATION: Duration = Duration::from_millis(1500);
-/// The holders and spares of one range. A higher connection limit does not evict those as least recently used.
-const MAX_RESERVED_COUNT: usize = 28;
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(5);
 
 /// A connection that is about to dial, and its destination.
@@ -83,9 +78,9 @@ pub(crate) struct Pool {
     listeners: FxHashMap<SocketAddr, PeerId>,
     /// This peer's relay at its advertised address, which a peer on its LAN may be unable to dial.
     pub own_relay: Option<Contact>,
-    /// The dials that wait for a relay's introduction, with their targets. They have no socket, and
+    /// The dials that wait for a relay's introduction. They have no socket, and
     /// must leave room for the connection to the relay and for that from the target.
-    introductions: FxHashMap<u64, PeerId>,
+    introductions: FxHashMap<u64, Introduction>,
     /// The peers whose connections are not evicted, and until when.
     pinned_peers: FxHashMap<PeerId, Instant>,
     /// Notified when `listeners` grows.
@@ -180,38 +175,6 @@ impl Pool {
     pub fn get_socket_count(&self) -> usize {
         self.entries.len() - self.dial_queue.get_waiting_count() - self.introductions.len()
             + self.handshakes.get_count()
-    }
-
-    pub fn has_room_for_handshake(&self) -> bool {
-        self.handshakes.get_count() < self.limits.handshake_count
-            && self.get_socket_count() < self.limits.inbound_count
-    }
-
-    pub fn count_introductions(&self) -> usize {
-        self.introductions.len()
-    }
-
-    /// Stops counting the dial of the connection `id` as a socket.
-    pub fn start_introduction(&mut self, id: u64, target: PeerId) {
-        if self.entries.contains_key(&id) {
-            self.introductions.insert(id, target);
-            self.wake_dial_scheduler();
-        }
-    }
-
-    /// Counts the dial of the connection `id` as a socket again. Returns false if there is no room yet.
-    pub fn finish_introduction(&mut self, id: u64) -> bool {
-        if self.get_socket_count() < self.limits.foreground_count {
-            self.introductions.remove(&id);
-        } else {
-            self.reclaim_connections(0);
-        }
-        !self.introductions.contains_key(&id)
-    }
-
-    /// Counts a socket that was accepted from `target` as that of the dial that has asked for it.
-    pub fn record_dial_back(&mut self, target: PeerId) {
-        self.introductions.extract_if(|_, peer| *peer == target).next();
     }
 
     /// Records that the connection to `peer` carries relayed packets.
@@ -436,44 +399,6 @@ impl Pool {
         }
     }
 
-    /// Returns the dials that start now, and when to poll again.
-    pub fn poll_dials(&mut self) -> (Vec<Dial>, Option<Instant>) {
-        let (socket_count, limits) = (self.get_socket_count(), self.limits);
-        let dialling_count = socket_count - self.handshakes.get_count() - self.established_count;
-        let get_capacity = |max_socket_count: usize, max_dialling_count: usize| {
-            (max_socket_count.saturating_sub(socket_count))
-                .min(max_dialling_count.saturating_sub(dialling_count))
-        };
-        // A dial that waits for an introduction is nearer its end than a new one, and a refused dial-back
-        // loses several round trips. The bound leaves room for the dials to their relays.
-        let reserved_count =
-            self.introductions.len().min(limits.foreground_count - limits.background_count);
-        let schedule = self.dial_queue.poll_dials(DialCapacity {
-            foreground_count: get_capacity(
-                limits.foreground_count - reserved_count,
-                2 * limits.handshake_count,
-            ),
-            background_count: get_capacity(limits.background_count, limits.handshake_count),
-        });
-        let mut dials = Vec::new();
-        for (id, destination) in schedule.started {
-            let entry = self.entries.get_mut(&id).expect("a waiting dial has an entry");
-            entry.has_socket = true;
-            dials.push((entry.connection.clone(), destination));
-        }
-        for (id, reason) in schedule.expired {
-            self.remove_connection(id, &CallError::Refused(reason));
-        }
-        let mut next_poll_at = schedule.next_poll_at;
-        if schedule.blocked_count > 0 && self.get_socket_count() >= limits.background_count {
-            self.reclaim_connections(schedule.blocked_count.min(limits.handshake_count));
-            // Nothing signals that a busy connection has become idle.
-            next_poll_at = next_poll_at
-                .min(Some(Instant::now() + self.get_reclaim_interval() / RECLAIM_POLL_COUNT));
-        }
-        (dials, next_poll_at)
-    }
-
     /// Delays the next dial to the destination of the connection `id`, if this peer dialled it.
     pub fn record_failure(&mut self, id: u64, cost: FailureCost) {
         let Some(entry) = self.entries.get(&id) else { return };
@@ -520,6 +445,12 @@ impl Pool {
             return;
         }
         if let Some(old_id) = self.by_peer.get(&peer).map(|old| old.id) {
+            // Either connection may remain, and its read still needs the peer.
+            let [Some(old), Some(new)] = self.entries.get_disjoint_mut([&old_id, &id]) else {
+                unreachable!("both connections have entries");
+            };
+            old.foreground_call_at = old.foreground_call_at.max(new.foreground_call_at);
+            new.foreground_call_at = old.foreground_call_at;
             if self.is_preferred(&self.entries[&old_id], is_dialled) {
                 return self.drain_connection(id);
             }
@@ -540,94 +471,6 @@ impl Pool {
                 && established_at.elapsed() < self.dial_timeout
                 && is_old_dialled == (self.local_peer < peer)
         })
-    }
-
-    /// Drains the least recently used idle connections beyond the idle limit. A dial that waits for an
-    /// introduction counts already, so that there is room when its target connects.
-    /// `new_id` is exempt, because its first request has not arrived yet.
-    pub fn evict_excess_connections(&mut self, new_id: Option<u64>) {
-        let excess_count = (self.established_count - self.established_draining_count
-            + self.introductions.len())
-        .saturating_sub(self.limits.idle_count);
-        self.drain_idle_connections(excess_count, |id, is_relaying| {
-            Some(id) == new_id || is_relaying
-        });
-    }
-
-    fn get_reclaim_interval(&self) -> Duration {
-        (self.dial_timeout / 5).min(MAX_RECLAIM_INTERVAL)
-    }
-
-    /// Starts to free `count` sockets, and one for each introduction, when the connection limit is reached.
-    /// An idle connection whose other end does not answer its `Close` is closed without that answer.
-    pub fn reclaim_connections(&mut self, count: usize) {
-        if self.get_socket_count() < self.limits.background_count.min(self.limits.inbound_count) {
-            return;
-        }
-        let (max_age, mut closing_count) = (self.get_reclaim_interval(), 0);
-        for Entry { connection, is_draining, found_idle, .. } in self.entries.values_mut() {
-            if *is_draining && connection.is_idle() {
-                closing_count += 1;
-                let last_use = connection.last_use.load(Ordering::Relaxed);
-                found_idle.take_if(|(_, earlier_use)| *earlier_use != last_use);
-                if found_idle.get_or_insert((Instant::now(), last_use)).0.elapsed() > max_age {
-                    connection.close(&CallError::Refused(ConnectionError::Evicted.to_string()));
-                }
-            }
-        }
-        let excess_count = (count + self.introductions.len()).saturating_sub(closing_count);
-        self.drain_idle_connections(excess_count, |_, _| false);
-    }
-
-    /// Returns the ids of the connections with the latest foreground calls, which are not evicted. A read
-    /// leaves a holder's connection idle from its answer until the quorum, and then requests blocks on it.
-    /// They are at most 4/5 of the idle limit, so that other dials and accepted sockets find room.
-    fn list_reserved_connections(&self) -> Vec<u64> {
-        let mut calls: Vec<_> = (self.entries.iter())
-            .filter(|(_, entry)| !entry.is_draining)
-            .filter_map(|(id, entry)| Some((Reverse(entry.foreground_call_at?), *id)))
-            .filter(|(Reverse(time), _)| time.elapsed() < RESERVATION_DURATION)
-            .collect();
-        calls.sort_unstable();
-        let max_count = (self.limits.idle_count * 4 / 5).min(MAX_RESERVED_COUNT);
-        calls.into_iter().take(max_count).map(|(_, id)| id).collect()
-    }
-
-    /// Drains `excess_count` connections without calls or packets of this peer, and last those that are
-    /// relaying the packets of others.
-    /// `is_exempt` takes the id of one, and whether it is relaying.
-    fn drain_idle_connections(
-        &mut self,
-        excess_count: usize,
-        is_exempt: impl Fn(u64, bool) -> bool,
-    ) {
-        if excess_count == 0 {
-            return;
-        }
-        let is_recent = |time: Instant| time.elapsed() < self.get_reclaim_interval();
-        let reserved_ids = self.list_reserved_connections();
-        let mut candidates: Vec<((bool, u64), u64)> = (self.entries.iter())
-            .filter(|(id, _)| !reserved_ids.contains(id))
-            .filter(|(_, entry)| !entry.is_draining && entry.connection.is_idle())
-            .filter(|(_, entry)| !entry.own_packets_at.is_some_and(is_recent))
-            .filter(|(_, entry)| entry.handshake.is_some_and(|(peer, _)| !self.is_pinned(peer)))
-            .map(|(id, Entry { relayed_at, connection, .. })| {
-                (
-                    (
-                        relayed_at.is_some_and(is_recent),
-                        connection.last_use.load(Ordering::Relaxed),
-                    ),
-                    *id,
-                )
-            })
-            .filter(|((is_relaying, _), id)| !is_exempt(*id, *is_relaying))
-            .collect();
-        if excess_count < candidates.len() {
-            candidates.select_nth_unstable(excess_count);
-        }
-        for (_, id) in candidates.into_iter().take(excess_count) {
-            self.drain_connection(id);
-        }
     }
 
     /// Stops giving calls to the connection `id`, so that it closes once its calls are complete.
