@@ -20,9 +20,9 @@ const MIN_WAIT_FRACTION: f64 = 0.05;
 /// The contention at which the shedding starts, if a request has also run for [`MIN_REQUEST_AGE`].
 const START_CONTENTION: f64 = 0.8;
 const MIN_REQUEST_AGE: Duration = Duration::from_secs(1);
-/// The shedding ends once the contention has been below this for [`SHEDDING_RETENTION`]. Refusals lower it
-/// that far, so other programs' load alone cannot prolong them.
+/// The contention at which such a request renews the shedding.
 const MIN_CONTENTION: f64 = 0.2;
+/// Without a renewal, the share of refusals falls to 0 in this time. No refusal lowers the ratio that other programs cause.
 const SHEDDING_RETENTION: Duration = Duration::from_secs(20);
 
 /// The cumulative times of the thread that runs a peer's tasks.
@@ -90,16 +90,15 @@ impl ContentionMeter {
         get_request_age: impl FnOnce() -> Duration,
         now: Duration,
     ) -> Result<(), Overload> {
-        let contention = self.get_contention();
-        let is_saturated = match now < self.shedding_end {
-            true => contention >= MIN_CONTENTION,
-            false => contention >= START_CONTENTION && get_request_age() >= MIN_REQUEST_AGE,
-        };
-        if is_saturated {
+        let min_contention =
+            if now < self.shedding_end { MIN_CONTENTION } else { START_CONTENTION };
+        if self.get_contention() >= min_contention && get_request_age() >= MIN_REQUEST_AGE {
             self.shedding_end = now + SHEDDING_RETENTION;
         }
+        let max_share = self.shedding_end.saturating_sub(now).div_duration_f64(SHEDDING_RETENTION);
+        let wait_ratio = self.get_wait_ratio().min(MAX_WAIT_RATIO * (1.0 + max_share) / 2.0);
         let [wait_ratio, max_ratio] =
-            [self.get_wait_ratio(), MAX_WAIT_RATIO].map(|ratio| (ratio * 1e3) as usize);
+            [wait_ratio, MAX_WAIT_RATIO].map(|ratio| (ratio * 1e3) as usize);
         if now < self.shedding_end && !choose_priority().is_admitted(wait_ratio, max_ratio) {
             return Err(Overload::Cpu {
                 wait_percent: (100.0 * self.wait_fraction.min(1.0)) as u8,
@@ -156,7 +155,7 @@ mod tests {
             let mut process = Process::default();
             assert_eq!(process.run_load(times, 3000, 5), 0);
             process.meter.handle_holder_refusal(process.now);
-            assert_eq!(process.run_load(times, 0, 5), expected_percent);
+            assert!(process.run_load(times, 0, 1).abs_diff(expected_percent) <= 8);
             assert_eq!(process.run_load(times, 0, 20), 0);
         }
     }
@@ -165,10 +164,18 @@ mod tests {
     fn refusals_follow_the_wait_until_the_shedding_ends() {
         let mut process = Process::default();
         assert_eq!(process.run_load([0.03, 0.95], 1000, 5), 100);
-        assert!((35..65).contains(&process.run_load([0.02, 0.3], 0, 30)));
-        assert_eq!(process.run_load([0.02, 0.1], 0, 2), 0);
-        assert_eq!(process.run_load([0.02, 0.5], 0, 3), 100);
-        assert_eq!(process.run_load([0.02, 0.1], 0, 22), 0);
-        assert_eq!(process.run_load([0.02, 0.5], 0, 3), 0);
+        assert!((35..65).contains(&process.run_load([0.02, 0.3], 1000, 30)));
+        assert_eq!(process.run_load([0.02, 0.1], 1000, 2), 0);
+        assert_eq!(process.run_load([0.02, 0.5], 1000, 3), 100);
+        assert_eq!(process.run_load([0.02, 0.1], 1000, 22), 0);
+        assert_eq!(process.run_load([0.02, 0.5], 1000, 3), 0);
+    }
+
+    #[test]
+    fn shedding_ends_without_slow_requests_although_other_programs_keep_the_cpu_busy() {
+        let mut process = Process::default();
+        assert_eq!(process.run_load([0.015, 0.95], 1000, 5), 100);
+        assert!((35..70).contains(&process.run_load([0.015, 0.95], 0, 10)));
+        assert_eq!(process.run_load([0.015, 0.95], 0, 11), 0);
     }
 }
