@@ -41,6 +41,9 @@ const MIN_SENDER_COUNT: usize = 5;
 /// the bursts of many retransmissions, which would raise the estimate and cause the next overflow.
 const MAX_MEDIAN_FACTOR: f64 = 1.15;
 const HISTORY_COUNT: usize = 64;
+/// A low estimate doubles after so many bytes of long responses without a rate. They would keep a slow link busy, so the
+/// pauses between them come from the pacing at that estimate.
+const MAX_UNMEASURED_BYTES: usize = 8 * SAMPLE_BYTES;
 
 /// The estimator, with no clock. Rates are in bytes per second.
 struct ArrivalMeter {
@@ -55,6 +58,8 @@ struct ArrivalMeter {
     last_arrival_at: Instant,
     /// The next bytes that may have waited in the sockets.
     backlog_bytes: usize,
+    /// The bytes of long responses since the last rate.
+    unmeasured_bytes: usize,
     has_arrivals: bool,
 }
 
@@ -70,12 +75,16 @@ impl ArrivalMeter {
             sample_bytes: 0,
             last_arrival_at: now,
             backlog_bytes: 0,
+            unmeasured_bytes: 0,
             has_arrivals: false,
         }
     }
 
     fn record_arrival(&mut self, byte_count: usize, sender_count: usize, now: Instant) {
         self.has_arrivals = true;
+        if sender_count > 0 {
+            self.record_unmeasured_bytes(byte_count);
+        }
         let pause = now - std::mem::replace(&mut self.last_arrival_at, now);
         if pause > MAX_PAUSE {
             let was_busy = pause < MAX_STALL && self.samples[0] > self.estimate / 2.0;
@@ -96,12 +105,25 @@ impl ArrivalMeter {
         self.samples[0] = self.sample_bytes as f64 / elapsed.as_secs_f64();
         (self.sample_started_at, self.sample_bytes) = (now, 0);
         let rate = self.samples.into_iter().fold(self.limit, f64::min);
+        if rate > 0.0 {
+            self.unmeasured_bytes = 0;
+        }
         let decay = if sender_count >= MIN_SENDER_COUNT && rate > 0.0 { DECAY } else { 1.0 };
         if sender_count >= MIN_SENDER_COUNT || rate > self.max_estimate {
             self.record_history(self.samples[0]);
         }
         self.estimate = rate.max(decay * self.estimate).min(self.max_estimate);
         tracing::trace!(self.estimate, rate, sender_count, "sampled the downlink");
+    }
+
+    fn record_unmeasured_bytes(&mut self, byte_count: usize) {
+        self.unmeasured_bytes = self.unmeasured_bytes.saturating_add(byte_count);
+        let initial_estimate = self.limit.min(INITIAL_BYTES_PER_SECOND);
+        if self.unmeasured_bytes >= MAX_UNMEASURED_BYTES && self.estimate < initial_estimate {
+            self.estimate = initial_estimate.min(2.0 * self.estimate);
+            (self.unmeasured_bytes, self.max_estimate) = (0, self.limit);
+            self.history.clear();
+        }
     }
 
     fn record_history(&mut self, rate: f64) {
@@ -228,6 +250,26 @@ mod tests {
         receive_burst(meter, 2_000_000, INITIAL_BYTES_PER_SECOND, 11);
         assert_eq!(receive_burst(meter, 600_000, LIMIT, 11), 29);
         assert_eq!(receive_burst(meter, 2_000_000, LIMIT, 1), 100);
+    }
+
+    #[test]
+    fn estimate_recovers_although_its_pacing_leaves_pauses_between_all_responses() {
+        for slow_rate in [125_000.0, 250_000.0, 375_000.0] {
+            let meter = &mut ArrivalMeter::new(LIMIT, Instant::now());
+            receive_burst(meter, 20_000_000, slow_rate, 11);
+            assert!(meter.estimate < 1.2 * slow_rate, "{}", meter.estimate);
+            for _ in 0..120 {
+                let mut now = meter.last_arrival_at;
+                let transfer_time = Duration::from_secs_f64(25_000.0 / LIMIT);
+                now += Duration::from_secs_f64(25_000.0 / (1.33 * meter.estimate))
+                    .saturating_sub(transfer_time);
+                for _ in 0..20 {
+                    now += transfer_time / 20;
+                    meter.record_arrival(1250, 1, now);
+                }
+            }
+            assert!(meter.estimate >= INITIAL_BYTES_PER_SECOND, "{slow_rate}: {}", meter.estimate);
+        }
     }
 
     #[tokio::test]
