@@ -17,3 +17,12 @@ interval as a span of purged tombstones. The archived values of absent keys are 
 `restore-archive` wrote it on request.
 
 **Test.** `accepted_archive_of_d77054e3_revives_no_key_that_was_purged_before_the_upgrade`. Its earlier form had no store, so it could not tell the releases apart.
+
+## The generations in between
+
+A later tester (a model) got 200 of 200 deleted keys back, with an `accept-restore` between the purge and the upgrade. Each generation resets the counters, and the fix looked only at the last.
+
+Each way to start a generation leaves other evidence. An acceptance keeps the earlier closed losses, a cancellation the purged counter, and a declaration makes the holders archive their generation with its settled counter.
+The migration now uses all three. My first test of the third passed without the fix, because that counter already stands for the tombstones until `discard-archive` releases rows. To record the span for every generation above 0 would be simpler, but would make the ordinary case, one loss and holders that return late, export its values instead of merging them.
+
+Test: `key_that_d77054e3_purged_in_an_intermediate_generation_is_not_revived`.

@@ -70,6 +70,18 @@ impl Descriptor {
         version.counter <= compute_first_counter(self.get_generation())
     }
 
+    /// Returns true if the range may have purged a tombstone in any generation but the first. A cancellation keeps
+    /// the purged counter of the generation before it, and an acceptance its closed losses.
+    pub fn may_have_purged_since_first_generation(&self) -> bool {
+        let (first_counter, counters) =
+            (compute_first_counter(self.get_generation()), self.counters);
+        let losses = &self.closed_losses;
+        self.get_generation() > 0
+            && (counters.sealed > first_counter
+                || (compute_first_counter(1) + 1..first_counter).contains(&counters.purged)
+                || losses.iter().any(|loss| loss.unix_time_s != losses[0].unix_time_s))
+    }
+
     /// Returns true if only a merge can have written `version`, and a later archive may supersede it.
     pub fn is_provisional(&self, version: Version) -> bool {
         self.has_open_loss

@@ -1,14 +1,14 @@
 //! The names and the version of the peer's metadata records, and the records of its regions.
 
 use bytes::Bytes;
-use dorado_core::{Rectangle, Version, WriteId, packing, region::Region};
+use dorado_core::{Rectangle, packing, region::Region};
 use dorado_net::{Revocation, SignedPolicy};
 use dorado_storage::{
     Loss, Metadata, ROLLBACK_RECORD_NAME, Rollback, Store, StoreError, WriteBatch,
 };
 
 use super::{
-    archive::{ARCHIVE_RECORD_PREFIX, load_archive, save_archive},
+    archive::{ARCHIVE_RECORD_PREFIX, list_archives, load_archive, save_archive},
     history::{HISTORY_RECORD_NAME, History},
     migration::{METADATA_VERSION, check_version, decode_archive, decode_region},
     restore::{LINEAGE_RECORD_NAME, Lineage},
@@ -73,23 +73,28 @@ pub(super) fn migrate_metadata(store: &Store) -> Result<(), StoreError> {
     let records = Metadata::from_iter(store.list_metadata());
     let (version, mut batch) = (read_version(&records)?, WriteBatch::default());
     let has_archived_purges = records.contains_key(ARCHIVED_PURGES_RECORD_NAME);
+    // A client may have deleted any key of these that is absent.
+    let mut purged_archives = if has_archived_purges { Vec::new() } else { list_archives(store)? };
+    // A settled counter stands for the purged tombstones only until rows are released.
+    purged_archives.retain(|x| {
+        x.generation > 0 && x.settled_counter > 0 && x.released.is_some() && x.copy_id.is_none()
+    });
     for (name, record) in records.iter().filter(|(name, _)| name.starts_with(REGION_RECORD_PREFIX))
     {
         let (rectangle, region) = decode_region(version, name, record)?;
-        let descriptor = &region.descriptor;
-        let generation = descriptor.get_generation();
-        let sealed = Version { counter: descriptor.counters.sealed, write_id: WriteId(0) };
         let has_unrecorded_purges =
-            !has_archived_purges && generation > 0 && !descriptor.is_inherited(sealed);
+            !has_archived_purges && region.descriptor.may_have_purged_since_first_generation();
         if has_unrecorded_purges {
-            // A client may have deleted any key that is absent.
-            let mut archive = load_archive(store, generation, rectangle.clone())?;
-            archive.record_purge(&rectangle.interval);
-            save_archive(&mut batch, &archive);
+            let generation = region.descriptor.get_generation();
+            purged_archives.push(load_archive(store, generation, rectangle.clone())?);
         }
         if has_unrecorded_purges || version != METADATA_VERSION {
             save_region(&mut batch, &rectangle, Some(&region));
         }
+    }
+    for mut archive in purged_archives {
+        archive.record_purge(&archive.rectangle.interval.clone());
+        save_archive(&mut batch, &archive);
     }
     if version != METADATA_VERSION || !records.contains_key(VERSION_RECORD_NAME) {
         batch.put_metadata(VERSION_RECORD_NAME.to_vec(), Some(packing::encode(&METADATA_VERSION)));
@@ -128,24 +133,40 @@ mod tests {
     use std::sync::Arc;
 
     use dorado_core::{
-        Contact, Descriptor, Entry, Incarnation, PeerId,
-        archive::{ArchivedKey, ArchivedReplica},
+        Contact, Descriptor, Entry, Incarnation, KeyInterval, PeerId, Version, WriteId,
+        archive::{Archive, ArchivedKey, ArchivedReplica},
+        loss::ClosedLoss,
         purge::PurgeCounters,
     };
     use dorado_runtime::TokioRuntime;
     use dorado_storage::MemoryFileSystem;
 
     use super::*;
-    use crate::holder::regions::archive::list_archives;
 
-    /// Opens a store with a region of generation 1, which has purged `purged_counter_count` counters. Returns true
-    /// if an acceptance then writes an archived value of an absent key.
-    fn is_value_accepted(is_released_store: bool, purged_counter_count: u64) -> bool {
+    /// Returns the descriptor of `generation` after its loss is closed, and `purged_counter_count` counters are purged.
+    fn create_descriptor(generation: u32, purged_counter_count: u64) -> Descriptor {
         let holder = (Contact { id: PeerId([0; 16]), address: ([0; 4], 0).into() }, Incarnation(1));
-        let mut descriptor = Descriptor::start_generation(Rectangle::default(), 1, [holder; 14]);
+        let descriptor =
+            Descriptor::start_generation(Rectangle::default(), generation, [holder; 14]);
         let purged = descriptor.counters.purged + purged_counter_count;
-        descriptor.counters = PurgeCounters { floor: purged, sealed: purged, purged };
-        descriptor.has_open_loss = false;
+        Descriptor {
+            counters: PurgeCounters { floor: purged, sealed: purged, purged },
+            has_open_loss: false,
+            closed_losses: vec![ClosedLoss {
+                interval: KeyInterval::default(),
+                unix_time_s: generation,
+            }],
+            ..descriptor
+        }
+    }
+
+    /// Opens a store with a region of `descriptor`, and with `archive`. Returns true if an acceptance then writes
+    /// a value of generation 0 to an absent key.
+    fn is_value_accepted(
+        is_released_store: bool,
+        descriptor: &Descriptor,
+        archive: Option<Archive>,
+    ) -> bool {
         let store = Store::open(
             Arc::new(MemoryFileSystem::new()),
             Arc::new(TokioRuntime::from_current()),
@@ -163,6 +184,7 @@ mod tests {
             has_only_copies: false,
         };
         save_region(&mut batch, &Rectangle::default(), Some(&region));
+        archive.iter().for_each(|archive| save_archive(&mut batch, archive));
         store.write_batch(batch).unwrap();
         if is_released_store {
             let mut batch = WriteBatch::default();
@@ -178,7 +200,7 @@ mod tests {
         let key = ArchivedKey {
             replicas: &replicas,
             current: None,
-            descriptor: &descriptor,
+            descriptor,
             accepts_unconfirmed: true,
         };
         key.plan_merge(|_| true).is_some()
@@ -186,7 +208,26 @@ mod tests {
 
     #[tokio::test]
     async fn accepted_archive_of_d77054e3_revives_no_key_that_was_purged_before_the_upgrade() {
-        assert!(!is_value_accepted(true, 5), "the key may have been deleted");
-        assert!(is_value_accepted(true, 0) && is_value_accepted(false, 5));
+        let descriptor = create_descriptor(1, 5);
+        assert!(!is_value_accepted(true, &descriptor, None), "the key may have been deleted");
+        assert!(is_value_accepted(true, &create_descriptor(1, 0), None));
+        assert!(is_value_accepted(false, &descriptor, None));
+    }
+
+    #[tokio::test]
+    async fn key_that_d77054e3_purged_in_an_intermediate_generation_is_not_revived() {
+        let (intermediate, declared) = (create_descriptor(1, 5), create_descriptor(2, 0));
+        let mut accepted = declared.clone();
+        accepted.closed_losses.extend_from_slice(&intermediate.closed_losses);
+        let mut continued = declared.clone();
+        continued.counters.purged = intermediate.counters.purged;
+        let settled_counter = intermediate.counters.purged;
+        let released = Some((KeyInterval::default(), 2));
+        let archive = Archive { generation: 1, settled_counter, released, ..Archive::default() };
+        let cases = [(&accepted, None), (&continued, None), (&declared, Some(archive))];
+        let results =
+            cases.map(|(descriptor, archive)| is_value_accepted(true, descriptor, archive));
+        assert_eq!(results, [false; 3]);
+        assert!(is_value_accepted(true, &declared, None));
     }
 }
