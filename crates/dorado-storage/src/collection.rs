@@ -15,6 +15,10 @@ use crate::{
 
 /// Bounds the time for which one step blocks writers.
 const MAX_ROWS_PER_STEP: usize = 32_768;
+/// Steps that share a commit, unless they have queued `MAX_BYTES_PER_COMMIT`. A step of a small store
+/// relocates so little that a slow disk would otherwise collect less garbage than it is given.
+const MAX_STEPS_PER_COMMIT: usize = 16;
+const MAX_BYTES_PER_COMMIT: u64 = 1 << 20;
 
 /// One pass over all rows.
 pub struct LogCollection {
@@ -32,9 +36,20 @@ impl LogCollection {
         self.next_key.is_none()
     }
 
-    /// Relocates the next fragments, and returns the sequence of that batch. A step that fails can be
-    /// repeated.
-    pub fn run_step(&mut self, engine: &Arc<Engine>) -> Result<Sequence> {
+    /// Relocates the fragments for one commit, and returns the sequence of the last batch. A step that
+    /// fails can be repeated.
+    pub fn run_steps(&mut self, engine: &Arc<Engine>) -> Result<Sequence> {
+        let mut sequence = self.run_step(engine)?;
+        for _ in 1..MAX_STEPS_PER_COMMIT {
+            if self.is_finished() || engine.log.lock().unwritten_bytes >= MAX_BYTES_PER_COMMIT {
+                break;
+            }
+            sequence = self.run_step(engine)?;
+        }
+        Ok(sequence)
+    }
+
+    fn run_step(&mut self, engine: &Arc<Engine>) -> Result<Sequence> {
         let interval = KeyInterval { start: self.next_key.clone().unwrap_or_default(), end: None };
         let mut next_key = None;
         let mut fragments = Vec::new();

@@ -308,7 +308,7 @@ impl Maintenance {
                 }
             }
         };
-        let result = collection.run_step(engine);
+        let result = collection.run_steps(engine);
         if let Err(error @ StoreError::ReadTimeout) = result {
             self.collection = Some(collection);
             return Err(error);

@@ -276,3 +276,17 @@ fn flush_without_space_leaves_no_files_and_is_retried() {
     assert!(count_tables() > 0);
     assert_eq!(read_all_rows(&test.store).unwrap(), create_rows(0..200, 25));
 }
+
+/// On a slow disk, the number of syncs is what limits the rate of the collection.
+#[test]
+fn collection_in_a_small_store_relocates_many_fragments_for_each_sync() {
+    let disk = MemoryFileSystem::new();
+    let test = TestStore::open(&disk, &create_limited_options(LIMIT_BYTES)).unwrap();
+    let row_count = write_until_full(&test, 0, Some(2000));
+    let first_count = test.store.get_sync_count();
+    delete_rows(&test, (0..row_count).step_by(2));
+    let usage = test.store.get_usage();
+    assert!(usage.disk_bytes < LIMIT_BYTES * 2 / 3, "{usage:?}");
+    let sync_count = usage.sync_count - first_count;
+    assert!(sync_count < row_count / 8, "{sync_count} syncs for {} fragments", row_count / 2);
+}
