@@ -250,3 +250,12 @@ fn storm_at_the_design_rate_leaves_every_range_readable_in_a_network_filled_unti
 fn storm_at_the_design_rate_loses_ranges_if_slots_take_the_space_of_spares() {
     assert!(count_storm_losses(compute_slot_limit(1000, 0.0) as f64 / 1000.0) > 0);
 }
+
+#[test]
+#[should_panic(expected = "ranges without spares are unreadable after storms of 15% of the peers")]
+fn storm_at_the_design_rate_leaves_every_range_readable_without_room_for_spares() {
+    let config =
+        Config { failure_timeout_s: 0.3, uses_clay_repair: false, ..create_small_config() };
+    let count = count_unreadable(&config, 30);
+    assert_eq!(count, 0, "ranges without spares are unreadable after storms of 15% of the peers");
+}

@@ -126,10 +126,13 @@ impl Maintenance {
             if is_check_requested || self.is_first_live(task, slot_index) {
                 return;
             }
-            reminder = Some(Reminder {
+            // Further evidence must not postpone the reminders to a leader that has not surveyed.
+            let next_survey_time = task.state.lock().next_survey_time;
+            reminder.take_if(|reminder| reminder.next_survey_time != next_survey_time);
+            reminder.get_or_insert(Reminder {
                 due_time: self.runtime.now() + self.timing.reminder_delay,
                 retry_delay: timeout,
-                next_survey_time: task.state.lock().next_survey_time,
+                next_survey_time,
             });
         }
     }

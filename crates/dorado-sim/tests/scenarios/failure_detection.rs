@@ -55,10 +55,7 @@ fn followers_keep_reporting_a_failure_to_a_leader_whose_survey_does_not_arrive()
                 source == follower && later_time > time + FAILURE_TIMEOUT / 2
             })
         };
-        // Further evidence of the failure causes another reminder, and restarts their interval.
-        cluster.sleep(FAILURE_TIMEOUT / 2).await;
-        let last_time = reminders.lock().iter().rfind(|reminder| reminder.0 == follower).unwrap().2;
-        let timeout = last_time + FAILURE_TIMEOUT * 5 / 4 - cluster.get_time();
+        let timeout = FAILURE_TIMEOUT * 5 / 4;
         assert!(cluster.wait_until(timeout, is_repeated).await, "p{follower} asked only once");
         cluster.get_network().remove_fault(delay);
         wait_until_replaced(cluster, failed_peer).await;

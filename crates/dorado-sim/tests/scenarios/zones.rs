@@ -71,13 +71,34 @@ fn filter_probes(
     });
 }
 
+/// Only 3 slots get new peers in one epoch. A whole zone is silent in two later slots.
+/// The leader survives: a new one would confirm the failures in several groups.
+fn list_failing_holders(holders: &[usize]) -> [usize; 5] {
+    let silent_zone = holders[6] % ZONE_COUNT;
+    [holders[1], holders[2], holders[3], silent_zone, silent_zone + ZONE_COUNT]
+}
+
+/// With a delay, the whole zone fails while the first 3 holders are being replaced, or just after that.
+#[test]
+fn silent_holders_count_in_their_zone_although_epochs_pass_between_their_failures() {
+    for step_count in 0..8 {
+        run_with_zones(28, async |cluster, holders| {
+            let failed = list_failing_holders(holders);
+            failed[..3].iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+            cluster.sleep(FAILURE_TIMEOUT / 8 * step_count).await;
+            failed[3..].iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+            for peer in failed {
+                wait_until_replaced(cluster, peer).await;
+            }
+            assert_zone_limit_held(cluster);
+        });
+    }
+}
+
 #[test]
 fn silent_holders_that_keep_their_slots_count_in_their_zone() {
     run_with_zones(28, async |cluster, holders| {
-        // Only 3 slots get new peers in one epoch. A whole zone is silent in two later slots.
-        // The leader survives: a new one would confirm the failures in several groups.
-        let silent_zone = holders[6] % ZONE_COUNT;
-        let failed = [holders[1], holders[2], holders[3], silent_zone, silent_zone + ZONE_COUNT];
+        let failed = list_failing_holders(holders);
         // No epoch starts before all 5 failures are confirmed, or their order would select the slots.
         let paxos_fault =
             block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
