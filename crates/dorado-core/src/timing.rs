@@ -128,8 +128,10 @@ define_timing!(timeout =>
     // The holder.
     /// The period of the meter of client traffic.
     traffic_period: timeout / 3,
-    /// How long a slot that is about to move to a peer counts in its load.
+    /// How long a hot slot that is about to move to a peer counts among its hot slots.
     reservation_lifetime: timeout,
+    /// How long another move counts in the loads of its two peers, unless it takes effect or is cancelled.
+    move_reservation_lifetime: timeout * 10,
     /// How long a holder counts as full after it has refused a client's fragments. It exceeds the
     /// longest time between two surveys.
     space_refusal_lifetime: timeout * 60,
@@ -249,6 +251,8 @@ define_timing!(timeout =>
     repair_interval: timeout,
     /// The longest delay after a repair or a handoff that could not finish, or a Sync that lacked space.
     max_repair_delay: timeout * 4,
+    /// The shortest wait for a batch from a slot's earlier holder, before idle holders rebuild the slot.
+    min_copy_timeout: timeout * 5,
     /// The shortest wait for another holder's next delivery of rebuilt fragments.
     min_delivery_wait: timeout / 2,
     /// The longest wait for it.

@@ -102,16 +102,26 @@ fn peer_leaves_a_full_network() {
 
 #[test]
 fn repair_without_space_is_idle_until_peers_join() {
-    run_script(disable_spares(build_limited_options(500_000)), async |cluster| {
-        cluster.start_network(22).await.unwrap();
+    assert_repair_waits_for_space(disable_spares(build_limited_options(500_000)), 22);
+}
+
+/// The remaining peers first give the space of all their spares to the slots.
+#[test]
+fn repair_without_space_is_idle_until_peers_join_although_the_network_had_spares() {
+    assert_repair_waits_for_space(build_limited_options(500_000), 44);
+}
+
+fn assert_repair_waits_for_space(options: ClusterOptions, peer_count: usize) {
+    run_script(options, async |cluster| {
+        cluster.start_network(peer_count).await.unwrap();
         let keys = LARGE_FILL.write_until_refused(cluster).await.unwrap();
-        for peer in 15..22 {
+        for peer in 15..peer_count {
             cluster.crash_peer(peer, CrashKind::Kill);
             cluster.sleep(4 * FAILURE_TIMEOUT).await;
         }
         check_idle_traffic(cluster, STEP_TIMEOUT).await.unwrap();
         assert!(count_missing_fragments(cluster) > 0, "expected the repair reserve to run out");
-        (0..10).for_each(|_| _ = cluster.add_peer(LinkOptions::default()));
+        (0..2 * (peer_count - 17)).for_each(|_| _ = cluster.add_peer(LinkOptions::default()));
         wait_until(cluster, "repair ends", || count_missing_fragments(cluster) == 0).await;
         // The write that was refused may have taken effect too.
         let mut scanned_keys = scan_all(cluster, 0).await;
@@ -303,7 +313,6 @@ fn suspended_repair_resumes_when_a_later_version_replaces_the_missing_one() {
 }
 
 #[test]
-#[should_panic(expected = "repair waits for a slow earlier holder")]
 fn new_holder_does_not_wait_for_a_slow_earlier_holder() {
     run_on_range(14, async |cluster, holders, _| {
         let slow_link = LinkOptions { uplink_bytes_per_second: 5000, ..LinkOptions::default() };

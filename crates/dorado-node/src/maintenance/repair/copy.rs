@@ -1,12 +1,19 @@
 //! Copies fragments from the earlier holders of a slot, which is much cheaper than a rebuild.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
 };
 
-use dorado_core::{Entry, Key, repair_plan::ValuePart};
+use dorado_core::{
+    Entry, Key, quorum::DATA_FRAGMENT_COUNT, repair_plan::ValuePart, survey::FillState,
+};
 use dorado_net::TrafficClass;
+use futures::future::{Either, select};
 
 use super::{RepairJob, collect_fragments};
 use crate::{
@@ -14,6 +21,11 @@ use crate::{
     quorum::{FragmentSet, Source, fetch_fragments, list_sources},
     rpc::{Operation, messages::Refusal},
 };
+
+/// Below this rate of one batch, a copy takes longer than a rebuild from idle peers on any home link.
+const MIN_COPY_BYTES_PER_SECOND: u64 = 16_000;
+/// The send queue up to which a holder's uplink counts as idle.
+const MAX_IDLE_QUEUE_BYTES: u64 = 16 << 10;
 
 impl Maintenance {
     pub(super) async fn copy_from_earlier_holders(
@@ -60,11 +72,34 @@ impl Maintenance {
         let count_lacking =
             |set: &FragmentSet| usize::from(set.fragments[job.slot_index].is_none());
         let operation = Operation::for_maintenance(&self.ring.rpc, class);
-        fetch_fragments(&self.ring, &mut sets, &sources, count_lacking, &operation).await;
+        let byte_count = sets.iter().map(|set| set.length as u64).sum();
+        let is_slow = {
+            let fetch = fetch_fragments(&self.ring, &mut sets, &sources, count_lacking, &operation);
+            let rebuild = Box::pin(self.wait_until_rebuild_is_faster(job, byte_count));
+            matches!(select(pin!(fetch), rebuild).await, Either::Right(_))
+        };
         let fragments = collect_fragments(&sets, job.slot_index);
-        if fragments.0.is_empty() && self.runtime.now() >= start + self.timing.failure_timeout {
+        let is_late = self.runtime.now() >= start + self.timing.failure_timeout;
+        if is_slow || fragments.0.is_empty() && is_late {
             is_abandoned.store(true, Ordering::Relaxed);
         }
         self.store_repaired(job.task, fragments).await
+    }
+
+    /// Completes once a copy of `byte_count` is overdue, while the holders that a rebuild reads from are
+    /// idle. In a busy network a rebuild would only multiply the traffic.
+    async fn wait_until_rebuild_is_faster(self: &Arc<Self>, job: &RepairJob<'_>, byte_count: u64) {
+        let duration = Duration::from_secs(byte_count / MIN_COPY_BYTES_PER_SECOND);
+        loop {
+            let timeout = duration.max(self.timing.min_copy_timeout);
+            self.runtime.sleep(self.ring.rpc.extend_for_lag(timeout)).await;
+            let idle_slots = self.survey_holders(job.task).await.select_slots(|report| {
+                report.fill_state == FillState::Complete
+                    && report.load.queued_bytes <= MAX_IDLE_QUEUE_BYTES
+            });
+            if (idle_slots - job.get_own_slot()).len() > DATA_FRAGMENT_COUNT {
+                return;
+            }
+        }
     }
 }
