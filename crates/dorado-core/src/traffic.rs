@@ -10,7 +10,7 @@ use crate::{Direction, HashInterval, Key, KeyInterval, Rectangle, key::count_sha
 /// What a request costs a holder besides its fragments, in bytes: messages, entries and a sync.
 pub const REQUEST_BYTES: u64 = 400;
 /// A message with this many writes is a batch, and each of them costs its key and its entry.
-const MIN_BATCH_WRITES: usize = 4;
+pub const MIN_BATCH_WRITES: usize = 4;
 const BATCHED_WRITE_BYTES: u64 = 80;
 /// The complete periods in which a load must show before a range splits for it.
 const PATTERN_PERIOD_COUNT: usize = 4;
@@ -235,6 +235,13 @@ impl TrafficMeter {
     /// Returns the bytes in `rectangle` of the last complete period.
     pub fn get_last_bytes(&self, rectangle: &Rectangle) -> f64 {
         self.count_bytes(1, |sample| sample.is_in(rectangle))
+    }
+
+    /// Returns the bytes in `rectangle` of the quietest of the last 4 complete periods. Unlike those of one
+    /// period, they rarely exceed the mean of a few random requests.
+    pub fn get_sustained_bytes(&self, rectangle: &Rectangle) -> f64 {
+        let count_bytes = |age| self.count_bytes(age, |sample| sample.is_in(rectangle));
+        (1..=PATTERN_PERIOD_COUNT).map(count_bytes).fold(f64::INFINITY, f64::min)
     }
 
     /// Returns the highest mean of the bytes per period in `rectangle`, over the spans that end now.

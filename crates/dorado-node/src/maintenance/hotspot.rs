@@ -51,7 +51,7 @@ impl Maintenance {
             let descriptor = &task.route.descriptor;
             let is_reheating = descriptor.is_partition()
                 && descriptor.activity == Activity::Cold
-                && policy.is_warm(load, descriptor.hashes);
+                && self.has_sustained_load(&task);
             let may_split = || {
                 policy.is_significant(load, descriptor.hashes)
                     && network
@@ -126,11 +126,6 @@ impl Maintenance {
         let load = reports.find_range_load();
         // Just after a split, the meters still have the writes from before it, or too few since.
         let is_epoch_mature = self.runtime.now() >= task.start_time + self.timing.mature_epoch_age;
-        let is_warm = || {
-            let byte_count =
-                self.holder.access_meter(|meter| meter.get_last_bytes(&task.range.rectangle));
-            policy.is_warm(load.min(self.holder.convert_to_load(byte_count)), current.hashes)
-        };
         // Such a partition costs every scan its requests, and one range could carry the load.
         let is_needless = || {
             current.is_partition()
@@ -138,7 +133,9 @@ impl Maintenance {
                 && is_divided_by_key(&self.regions.list_recent_keys(&current.interval))
         };
         let activity = match current.activity {
-            Activity::Cold if current.is_partition() && is_epoch_mature && is_warm() => {
+            Activity::Cold
+                if current.is_partition() && is_epoch_mature && self.has_sustained_load(task) =>
+            {
                 successor.set_merging(false);
                 Activity::Hot
             }
@@ -154,6 +151,15 @@ impl Maintenance {
         };
         successor.set_activity(activity);
         true
+    }
+
+    /// Returns true if the partition of `task` has been too warm to merge for several periods.
+    pub(super) fn has_sustained_load(&self, task: &RangeTask) -> bool {
+        let rectangle = &task.range.rectangle;
+        let byte_count = self.holder.access_meter(|meter| meter.get_sustained_bytes(rectangle));
+        self.config
+            .hotspot_policy
+            .is_warm(self.holder.convert_to_load(byte_count), rectangle.hashes)
     }
 
     fn find_division(&self, task: &RangeTask) -> Option<Division> {

@@ -87,11 +87,13 @@ impl Maintenance {
         let descriptor = &task.route.descriptor;
         let is_due = match descriptor.is_partition() {
             true => {
-                !self.has_busy_holder(reports)
-                    && !self
-                        .config
-                        .hotspot_policy
-                        .is_warm(reports.find_range_load(), descriptor.hashes)
+                // One busy period delays the start of a merge, but does not end it.
+                let is_warm = match descriptor.is_merging {
+                    true => self.has_sustained_load(task),
+                    false => (self.config.hotspot_policy)
+                        .is_warm(reports.find_range_load(), descriptor.hashes),
+                };
+                !is_warm && !self.has_busy_holder(reports)
             }
             false => self.compute_fullness(summary) < MAX_OWN_FULLNESS,
         };
