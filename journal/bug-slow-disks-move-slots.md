@@ -12,7 +12,6 @@ passed its slots on, and took neither slots nor spares. If all were slow, a load
 - A slot leaves a slow disk only while clients write its range, and only for a disk that is 4 times as fast in overlapping measurements
   (`MeasureSync`). Every other move measures its candidate too, because an idle peer does not know that its disk is slow.
 - Balancing never goes from a fast disk to a slow one, and a slow range is balanced only while it is written.
-- The store's collection queues a memtable's worth of relocations for each commit, instead of one step.
 - Failed puts filled the first holders with 600 MB of garbage in 90 s at 3 s a sync, because only committed writes were in the backlog.
   The queue of a slow disk now counts too, and a failed put uses up its peer's allowance. The peak was then 170 MB.
 - A request for admission granted everything if the holders needed over 1 s. It now waits for them until the put's timeout.
@@ -23,9 +22,7 @@ passed its slots on, and took neither slots nor spares. If all were slow, a load
 - One fast probe cleared the flag. A probe that joins a running commit can be far too low, and each cleared flag attracted slots.
 - Moves to unmeasured idle peers gave a range slow holders about as fast as it lost them.
 
-**Still open.** With syncs of 0.3 s on all of 60 peers and storage limits of 40 MB, on overloaded cores, a load reached 16% of the limits, and about 12 slots
-a second still moved 3 minutes after it. Nothing was lost. The stores held 1,840 MB for 1,115 MB of fragments. My guess is that a peer whose space is garbage
-reports itself full, and that each move leaves more garbage. I have not tried to count collectable garbage as free in a peer's load, and no test shows this yet.
+**What remained.** With small storage limits, slots [kept moving for another reason](bug-endless-moves-among-full-peers.md).
 With a third of the peers slow, balancing among the fast ones also trails off for over 3 minutes.
 
 **Cost.** A new request, and one more commit for each move. Old releases refuse it, so no slot moves to or from them for its speed.

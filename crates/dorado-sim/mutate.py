@@ -154,13 +154,13 @@ MUTATIONS = {
     "ignore_urgent_garbage": ("dorado-storage", "(is_urgent || ", "(false || "),
     "exhausted_holder_keeps_slot": (
         "dorado-core",
-        "holder.is_leaving || is_exhausted",
-        "holder.is_leaving",
+        "(is_exhausted || frees_repair_space)",
+        "frees_repair_space",
     ),
     "leave_without_repair_reserve": (
         "dorado-core",
-        "holder.is_leaving || is_exhausted",
-        "is_exhausted",
+        "fits_reserve && holder.is_leaving",
+        "fits && holder.is_leaving",
     ),
     "repair_in_client_space": (
         "dorado-node",

@@ -47,7 +47,7 @@ pub fn can_rebalance(mean_load_bytes: u64, slot_limit_bytes: u64, slot_bytes: u6
 pub enum Admission {
     /// Clients have no space left.
     Full,
-    /// The same, until slots have moved to the peers that have space.
+    /// The same, until garbage is collected, or slots have moved to the peers that have space.
     Rebalancing,
     /// Earlier writes must reach their spares first.
     Backlogged,

@@ -49,6 +49,12 @@ pub struct PeerLoad {
     pub spares: crate::spares::SpareLoad,
     /// The bytes that clients may still store on it, or `None` if they are unknown.
     pub free_bytes: Option<u64>,
+    /// The further bytes that clients may store once its garbage is collected and its agreed moves have ended.
+    pub upcoming_free_bytes: u64,
+    /// The free bytes that a new slot must leave, or the peer would be full for another of its slots.
+    pub min_free_bytes: u64,
+    /// The disk bytes that collections, handoffs and evictions of spares are about to free.
+    pub releasing_bytes: u64,
     /// The further bytes that only repair may store.
     pub repair_reserve_bytes: u64,
     /// The bytes of the fragments that its slots still lack.
@@ -77,14 +83,31 @@ impl PeerLoad {
         self.free_bytes.unwrap_or(u64::MAX).saturating_add(self.repair_reserve_bytes)
     }
 
-    /// Returns true if clients have so little space left that a slot of `slot_bytes` must move away.
-    pub fn is_full(&self, slot_bytes: u64) -> bool {
-        self.free_bytes.is_some_and(|free_bytes| free_bytes < slot_bytes / 4)
+    /// Returns the bytes that clients may store without a further move, or `u64::MAX` if they are unknown.
+    pub fn get_eventual_free_bytes(&self) -> u64 {
+        self.free_bytes.unwrap_or(u64::MAX).saturating_add(self.upcoming_free_bytes)
     }
 
-    /// Returns true if the peer can take a slot of `slot_bytes`, and clients can then double the slot.
+    /// Returns true if clients have so little space left that a slot of `slot_bytes` must move away.
+    /// Space that is about to be freed counts, because each move takes more of that for a while.
+    pub fn is_full(&self, slot_bytes: u64) -> bool {
+        self.get_eventual_free_bytes() < compute_min_free_bytes(slot_bytes)
+    }
+
+    /// Returns true if the peer has too little space for the fragments that its slots lack, apart from a
+    /// margin for a slot of `slot_bytes`.
+    pub fn lacks_repair_space(&self, slot_bytes: u64) -> bool {
+        let repairable_bytes = self.get_repairable_bytes().saturating_add(self.releasing_bytes);
+        repairable_bytes.saturating_sub(self.backlog_bytes)
+            < self.backlog_bytes.clamp(slot_bytes / 4, slot_bytes)
+    }
+
+    /// Returns true if the peer can take a slot of `slot_bytes` now, clients can then double the slot, and
+    /// the peer is then full for none of its slots.
     pub fn has_capacity(&self, slot_bytes: u64) -> bool {
-        self.fits_slot(slot_bytes, self.free_bytes.unwrap_or(u64::MAX))
+        let further_bytes = self.min_free_bytes.saturating_sub(slot_bytes);
+        let free_bytes = self.free_bytes.unwrap_or(u64::MAX).saturating_sub(further_bytes);
+        self.fits_slot(slot_bytes, free_bytes)
     }
 
     /// Returns true if the peer can take a slot of `slot_bytes` with the help of its repair reserve.
@@ -100,6 +123,11 @@ impl PeerLoad {
     fn fits_slot(&self, slot_bytes: u64, free_bytes: u64) -> bool {
         !self.is_leaving && free_bytes.saturating_sub(self.backlog_bytes) / 2 >= slot_bytes
     }
+}
+
+/// Returns the free bytes below which a holder is full for a slot of `slot_bytes`.
+pub fn compute_min_free_bytes(slot_bytes: u64) -> u64 {
+    slot_bytes / 4
 }
 
 /// Counts the peers among `loads` that would fail together with a peer of `zone`.

@@ -2,8 +2,13 @@
 //!
 //! A move costs the bytes that the slot has, and shifts those that it will get too. So the slots of
 //! an empty or fast-growing range move for a small gain, and those of a full, cold one only for a
-//! large gain. Without writes, every optional move lowers the sum of load² / weight or the number of
-//! misplaced slots, so moves cannot form a cycle.
+//! large gain.
+//!
+//! Without writes and failures, moves end. Each lowers one of these, and raises none before it: the slots on
+//! leaving peers, the slots whose holders are full for them, the pairs of holders in one zone, the misplaced
+//! slots, and the sum of load² / weight. Only a move for a leave or a repair may fill its receiver. That holds
+//! for concurrent moves too, because both peers reserve a move before it is proposed. And the copies that a
+//! move leaves behind only delay further ones: they take a candidate's space, but make no holder full.
 
 use std::time::Duration;
 
@@ -20,6 +25,8 @@ const FORECAST_GROWTH: f32 = 0.015;
 const MAX_EXCESS: f32 = 0.35;
 /// A peer below this fraction of the mean load gets slots from any peer above the mean.
 const MIN_FILL: f32 = 0.4;
+/// A written slot leaves a peer above the mean whose free space is under this fraction of its load.
+const MIN_FREE_FRACTION: f32 = 0.15;
 /// The least difference between two loads that is worth a move, as a fraction of the greater one.
 const MIN_GAP: f32 = 0.15;
 /// The holders that an empty range may share with the one before it. A range shares more the fuller
@@ -93,8 +100,11 @@ impl MoveContext {
             / 2.0;
         let written_fraction =
             self.slot_bytes as f32 / self.slot_bytes.saturating_add(growth_bytes).max(1) as f32;
+        let is_filling = self.is_written
+            && (holder.get_eventual_free_bytes() as f32)
+                < holder.load_bytes as f32 * MIN_FREE_FRACTION;
         let is_needed = holder_bytes > mean_bytes * (1.0 + MAX_EXCESS * written_fraction)
-            || holder_bytes > mean_bytes && candidate_bytes < mean_bytes * MIN_FILL;
+            || holder_bytes > mean_bytes && (is_filling || candidate_bytes < mean_bytes * MIN_FILL);
         let min_gap = (1.5 * break_even_gap).max(holder.get_level().bytes * MIN_GAP);
         LoadChange {
             load_gap,
@@ -124,7 +134,50 @@ impl MoveContext {
     }
 }
 
+/// Why a slot moves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MoveReason {
+    /// Its holder is leaving.
+    Leave,
+    /// Its holder has no space for its repairs.
+    RepairSpace,
+    /// Its holder has no space for clients' writes.
+    ClientSpace,
+    /// Its holder shares a zone with another.
+    Zone,
+    /// Its holder is far from the range.
+    Position,
+    /// Its holder has more load than the candidate.
+    Load,
+    /// Its holder also has a slot of the preceding range.
+    Mixing,
+}
+
+/// A useful move of one slot to one candidate.
+pub struct Move {
+    /// The most urgent of its reasons.
+    pub reason: MoveReason,
+    urgency: (bool, bool, bool, i64),
+    gain: (bool, bool, i64),
+}
+
 /// Returns the most useful move of one live holder's slot, as a slot index and a candidate index.
+pub fn choose_move(
+    holders: &[PeerLoad],
+    candidates: &[Candidate],
+    context: &MoveContext,
+) -> Option<(usize, usize)> {
+    let pairs = (0..holders.len())
+        .flat_map(|slot_index| (0..candidates.len()).map(move |index| (slot_index, index)));
+    let rank_pair = |(slot_index, candidate_index): (usize, usize)| {
+        let Move { urgency, gain, .. } =
+            assess_move(holders, slot_index, &candidates[candidate_index], context)?;
+        Some((urgency, gain, (slot_index, candidate_index)))
+    };
+    pairs.filter_map(rank_pair).max().map(|(.., pair)| pair)
+}
+
+/// Returns the move of the slot at `slot_index` to a candidate, if it is useful and fits.
 ///
 /// A move must relieve a leaving or full peer, or separate two holders of one zone. Between peers
 /// that have no repairs to do, it may also bring a slot back into the window, even out the load, or
@@ -134,66 +187,62 @@ impl MoveContext {
 ///
 /// A slot goes from a fast disk to a slow one only if it cannot stay. A move takes long on slow disks, so
 /// they even out only the load that is still growing.
-pub fn choose_move(
+pub fn assess_move(
     holders: &[PeerLoad],
-    candidates: &[Candidate],
+    slot_index: usize,
+    (contact, candidate): &Candidate,
     context: &MoveContext,
-) -> Option<(usize, usize)> {
-    let slot_bytes = context.slot_bytes;
-    let needs_mixing = context.needs_mixing();
+) -> Option<Move> {
+    let (holder, slot_bytes) = (&holders[slot_index], context.slot_bytes);
     let slow_count = holders.iter().filter(|holder| holder.has_slow_disk).count();
     let is_range_slow = slow_count > SLOT_COUNT - STORE_QUORUM;
-    let mut best = None;
-    for (slot_index, holder) in holders.iter().enumerate() {
-        let list_others = || holders[..slot_index].iter().chain(&holders[slot_index + 1..]);
-        let is_full = holder.is_full(slot_bytes);
-        let lacks_repair_space = holder.get_repairable_bytes().saturating_sub(holder.backlog_bytes)
-            < holder.backlog_bytes.clamp(slot_bytes / 4, slot_bytes);
-        let is_exhausted = lacks_repair_space && context.incomplete_slots.contains(slot_index);
-        let may_use_reserve = holder.is_leaving || is_exhausted;
-        let is_unmixed = needs_mixing && context.is_shared(context.holders[slot_index]);
-        for (candidate_index, (contact, candidate)) in candidates.iter().enumerate() {
-            let zone_gain = count_zone_members(&holder.zone, list_others()) as i64
-                - count_zone_members(&candidate.zone, list_others()) as i64;
-            let change = context.compare_loads(holder, candidate);
-            let is_mixing = is_unmixed && change.is_narrowing && !context.is_shared(contact.id);
-            // A peer with far too much load never catches up with its repairs unless it is relieved.
-            let is_overloaded = holder.get_level().bytes / 4.0 > candidate.get_level().bytes;
-            let is_repairing =
-                candidate.rebuild_count > 0 || holder.rebuild_count > 0 && !is_overloaded;
-            let is_slower = candidate.has_slow_disk && !holder.has_slow_disk;
-            let is_optional_gain = zone_gain == 0
-                && !is_slower
-                && (context.is_written || !(holder.has_slow_disk || is_range_slow))
-                && !is_repairing
-                && !candidate.is_misplaced
-                && (holder.is_misplaced || change.is_worthwhile || is_mixing);
-            // A slow holder still stores its fragments, so it does not justify exceeding the zone limit.
-            let fits_zone = zone_gain >= 0
-                || count_zone_members(&candidate.zone, list_others()) < MAX_ZONE_SLOTS;
-            let is_relief = is_full && (fits_zone || !holder.has_slow_disk);
-            let is_separating = zone_gain > 0
-                && (!is_slower
-                    || count_zone_members(&holder.zone, list_others()) >= MAX_ZONE_SLOTS);
-            let is_useful = holder.is_leaving || is_relief || is_separating || is_optional_gain;
-            let frees_repair_space =
-                lacks_repair_space && holder.backlog_bytes > 0 && change.is_narrowing;
-            let is_stalled = context.is_settled
-                && !holder.is_leaving
-                && holder.rebuild_count == 0
-                && candidate.backlog_bytes == 0;
-            let required_bytes = if is_stalled { slot_bytes * 5 / 8 } else { slot_bytes };
-            if is_useful && candidate.has_capacity(slot_bytes)
-                || (may_use_reserve || frees_repair_space)
-                    && candidate.has_repair_capacity(required_bytes)
-            {
-                let urgency = (holder.is_leaving, is_exhausted, is_full, zone_gain);
-                let gain = (holder.is_misplaced, !candidate.has_slow_disk, change.load_gap as i64);
-                best = best.max(Some((urgency, gain, slot_index, candidate_index)));
-            }
-        }
-    }
-    best.map(|(.., slot_index, candidate_index)| (slot_index, candidate_index))
+    let list_others = || holders[..slot_index].iter().chain(&holders[slot_index + 1..]);
+    let [holder_zone_count, candidate_zone_count] =
+        [holder, candidate].map(|load| count_zone_members(&load.zone, list_others()));
+    let zone_gain = holder_zone_count as i64 - candidate_zone_count as i64;
+    let is_full = holder.is_full(slot_bytes);
+    let lacks_repair_space = holder.lacks_repair_space(slot_bytes);
+    let is_exhausted = lacks_repair_space && context.incomplete_slots.contains(slot_index);
+    let change = context.compare_loads(holder, candidate);
+    let is_mixing = change.is_narrowing
+        && context.is_shared(context.holders[slot_index])
+        && !context.is_shared(contact.id)
+        && context.needs_mixing();
+    // A peer with far too much load never catches up with its repairs unless it is relieved.
+    let is_overloaded = holder.get_level().bytes / 4.0 > candidate.get_level().bytes;
+    let is_repairing = candidate.rebuild_count > 0 || holder.rebuild_count > 0 && !is_overloaded;
+    let is_slower = candidate.has_slow_disk && !holder.has_slow_disk;
+    let may_optimize = zone_gain == 0
+        && !is_slower
+        && (context.is_written || !(holder.has_slow_disk || is_range_slow))
+        && !is_repairing
+        && !candidate.is_misplaced;
+    // A slow holder still stores its fragments, so it does not justify exceeding the zone limit.
+    let fits_zone = zone_gain >= 0 || candidate_zone_count < MAX_ZONE_SLOTS;
+    let is_separating = zone_gain > 0 && (!is_slower || holder_zone_count >= MAX_ZONE_SLOTS);
+    let frees_repair_space = lacks_repair_space && holder.backlog_bytes > 0 && change.is_narrowing;
+    let is_stalled = context.is_settled
+        && !holder.is_leaving
+        && holder.rebuild_count == 0
+        && candidate.backlog_bytes == 0;
+    let fits_reserve =
+        candidate.has_repair_capacity(if is_stalled { slot_bytes * 5 / 8 } else { slot_bytes });
+    let fits = candidate.has_capacity(slot_bytes);
+    let reasons = [
+        (MoveReason::Leave, fits_reserve && holder.is_leaving),
+        (MoveReason::RepairSpace, fits_reserve && (is_exhausted || frees_repair_space)),
+        (MoveReason::ClientSpace, fits && is_full && (fits_zone || !holder.has_slow_disk)),
+        (MoveReason::Zone, fits && is_separating),
+        (MoveReason::Position, fits && may_optimize && holder.is_misplaced),
+        (MoveReason::Load, fits && may_optimize && change.is_worthwhile),
+        (MoveReason::Mixing, fits && may_optimize && is_mixing),
+    ];
+    let (reason, _) = reasons.into_iter().find(|(_, applies)| *applies)?;
+    Some(Move {
+        reason,
+        urgency: (holder.is_leaving, is_exhausted, is_full, zone_gain),
+        gain: (holder.is_misplaced, !candidate.has_slow_disk, change.load_gap as i64),
+    })
 }
 
 #[cfg(test)]

@@ -25,6 +25,9 @@ const ACCEPTED_FILL: f64 = 0.87;
 const MAX_FILL: f64 = 0.92;
 /// Above this fill its spares take no more rows. Below it they stay current until they are delisted.
 const MAX_UPDATED_FILL: f64 = 0.97;
+/// The part of its capacity that spares leave free beside the slot limit. Garbage and the store's own
+/// reserves would otherwise refuse clients before the slots have reached that limit.
+const OVERHEAD_FRACTION: f64 = 0.04;
 /// The part of its capacity that a new spare must leave free on the disk.
 const MIN_FREE_FRACTION: f64 = 0.03;
 /// Above this fill a peer keeps no second or third spare of a slot.
@@ -196,7 +199,8 @@ impl SpareBudget {
     }
 
     fn get_space_bytes(&self, fill: f64) -> u64 {
-        self.scale_capacity(fill).saturating_sub(self.load_bytes.max(self.slot_limit_bytes))
+        let client_bytes = self.slot_limit_bytes + self.scale_capacity(OVERHEAD_FRACTION);
+        self.scale_capacity(fill).saturating_sub(self.load_bytes.max(client_bytes))
     }
 
     fn scale_capacity(&self, fraction: f64) -> u64 {

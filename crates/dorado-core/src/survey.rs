@@ -207,7 +207,7 @@ impl Reports {
         });
         let required_bytes = LARGE_FRAGMENT_BYTES.max(mean_bytes.unwrap_or(0));
         let full_slots = self.select_slots(|HolderReport { load, .. }| {
-            !load.has_slow_disk && load.free_bytes.is_some_and(|bytes| bytes < required_bytes)
+            !load.has_slow_disk && load.get_eventual_free_bytes() < required_bytes
         });
         full_slots.len() > SLOT_COUNT - STORE_QUORUM
     }

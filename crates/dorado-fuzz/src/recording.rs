@@ -224,7 +224,7 @@ fn record_cluster() -> Recording {
     let discard = DiscardFragments(Rows(vec![("key".into(), Default::default())])).into();
     let prepare = PrepareKeys { minimum_round: 1, keys: Rows(vec![("key".into(), ())]) }.into();
     let release = ReleaseWrites(Rows(vec![("key".into(), Default::default())])).into();
-    let admission = RequestAdmission { required_bytes: 1 }.into();
+    let admission = RequestAdmission { required_bytes: 1, is_batch: true }.into();
     let rate = WriteRate { byte_count: NonZeroU64::MIN, period_s: NonZeroU64::MIN };
     let account = QuotaAccount { station_hash: 1, rate };
     let quota = ReserveQuota { account, id: 1, byte_count: 1, settlement: None }.into();

@@ -40,6 +40,8 @@ pub struct StoreUsage {
     pub repairable_bytes: u64,
     /// The part of `disk_bytes` that garbage collection will free in the log if space is scarce.
     pub garbage_bytes: u64,
+    /// True while flushes, collections or compactions make progress.
+    pub is_reclaiming: bool,
     /// Number of file and directory syncs since the store was opened.
     pub sync_count: u64,
 }
@@ -429,6 +431,7 @@ impl Store {
         drop(log);
         StoreUsage {
             garbage_bytes,
+            is_reclaiming: space.is_reclaiming,
             disk_bytes: space.used_bytes + space.reserve_file_bytes,
             free_bytes: space.get_limit_free_bytes(SpaceClass::Client),
             writable_bytes: space.get_free_bytes(SpaceClass::Client, available_bytes),

@@ -306,7 +306,8 @@ impl Coordinator {
             });
             if grant.is_none() && !is_stale() {
                 let request =
-                    self.request_admission(&descriptor, required_bytes, timeout, deadline);
+                    RequestAdmission { required_bytes, is_batch: requested_bytes > required_bytes };
+                let request = self.request_admission(&descriptor, request, timeout, deadline);
                 *grant = Some(request.await.ok_or(RequestError::Backlogged)?);
             }
             let refusal = match grant.as_mut().filter(|_| !is_stale()) {
@@ -369,11 +370,11 @@ impl Coordinator {
     async fn request_admission(
         &self,
         descriptor: &Arc<Descriptor>,
-        required_bytes: u64,
+        request: RequestAdmission,
         timeout: Duration,
         deadline: Instant,
     ) -> Option<(Admission, Instant)> {
-        let request = Encoded::for_range(descriptor, RequestAdmission { required_bytes });
+        let request = Encoded::for_range(descriptor, request);
         let call_holder = |index| {
             let call =
                 self.ring.call_holder(descriptor, index, &request, TrafficClass::Control, None);

@@ -31,8 +31,16 @@ pub struct AdmissionState {
     backlog_bytes: u64,
     next_backlog_measurement_time: Instant,
     /// The recent requests for admission, oldest first.
-    writers: VecDeque<(PeerId, Rectangle, Instant)>,
+    writers: VecDeque<Writer>,
     refusal_series: Option<RefusalSeries>,
+}
+
+/// A peer's last request for admission to one range.
+struct Writer {
+    peer: PeerId,
+    rectangle: Rectangle,
+    is_batch: bool,
+    expiry_time: Instant,
 }
 
 /// Requests for admission that were refused for lack of space, between which no slot moved away.
@@ -150,7 +158,7 @@ impl Holder {
         &self,
         sender: PeerId,
         range: &RangeId,
-        RequestAdmission { required_bytes }: RequestAdmission,
+        RequestAdmission { required_bytes, is_batch }: RequestAdmission,
     ) -> Result<Admission, Refusal> {
         let summary = self.regions.get_summary(range, Role::Unsynced)?;
         let space_bytes = self.measure_client_space();
@@ -162,11 +170,12 @@ impl Holder {
             // The mean load does not show whether the peers with space can take these slots.
             let is_temporary = self.extend_refusal_series(load_bytes)
                 < self.timing.space_refusal_lifetime
-                && self.ring.get_table().estimate_peer_count() > SLOT_COUNT
-                && can_rebalance(share_bytes, slot_limit_bytes, slot_bytes);
+                && (self.get_load().get_eventual_free_bytes() >= required_bytes
+                    || self.ring.get_table().estimate_peer_count() > SLOT_COUNT
+                        && can_rebalance(share_bytes, slot_limit_bytes, slot_bytes));
             return Ok(if is_temporary { Admission::Rebalancing } else { Admission::Full });
         }
-        let writer_count = self.register_writer(sender, &range.rectangle);
+        let writer_count = self.register_writer(sender, &range.rectangle, is_batch);
         let (backlog_bytes, limit_bytes) = self.measure_spare_backlog(&range.rectangle);
         if backlog_bytes >= limit_bytes / 2 {
             self.backlog_signal.notify_waiters();
@@ -201,17 +210,29 @@ impl Holder {
     }
 
     /// Returns the number of recent pairs of a writer and a range, including this one.
-    fn register_writer(&self, sender: PeerId, rectangle: &Rectangle) -> u64 {
+    fn register_writer(&self, peer: PeerId, rectangle: &Rectangle, is_batch: bool) -> u64 {
         let now = self.runtime.now();
         let writers = &mut self.admission.lock().writers;
-        writers.retain(|(peer, keys, time)| {
-            now < *time + self.timing.failure_timeout
-                && !(*peer == sender && keys.overlaps(rectangle))
-        });
+        writers.retain(|writer| now < writer.expiry_time && !writer.matches(peer, rectangle));
         if writers.len() == MAX_WRITER_COUNT {
             writers.pop_front();
         }
-        writers.push_back((sender, rectangle.clone(), now));
+        let expiry_time = now + self.timing.failure_timeout;
+        writers.push_back(Writer { peer, rectangle: rectangle.clone(), is_batch, expiry_time });
         writers.len() as u64
+    }
+
+    /// Returns true if `peer` has recently asked to write a batch to `rectangle`.
+    pub(super) fn is_writing_batch(&self, peer: PeerId, rectangle: &Rectangle) -> bool {
+        let now = self.runtime.now();
+        self.admission.lock().writers.iter().any(|writer| {
+            writer.is_batch && now < writer.expiry_time && writer.matches(peer, rectangle)
+        })
+    }
+}
+
+impl Writer {
+    fn matches(&self, peer: PeerId, rectangle: &Rectangle) -> bool {
+        self.peer == peer && self.rectangle.overlaps(rectangle)
     }
 }

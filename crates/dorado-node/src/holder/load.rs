@@ -1,4 +1,4 @@
-//! This peer's load, and its answers to the probes of peers that look for a holder or a position.
+//! This peer's load and free space, and the positions that it offers to other peers.
 
 use std::{
     ops::ControlFlow,
@@ -8,7 +8,7 @@ use std::{
 use dorado_core::{
     Direction, Key, KeyInterval, Rectangle,
     admission::compute_slot_limit,
-    placement::{PeerLoad, estimate_slot_bytes},
+    placement::{PeerLoad, compute_min_free_bytes, estimate_slot_bytes},
     quorum::DATA_FRAGMENT_COUNT,
     relocation::{Forecast, WINDOW_SAMPLE_SIZE},
     row::RegionSummary,
@@ -18,18 +18,16 @@ use dorado_runtime::Instant;
 use dorado_storage::StoreUsage;
 
 use super::{Holder, regions::StoreTotals};
-use crate::rpc::messages::{Probe, ProbeReply, Site};
+use crate::rpc::messages::Site;
 
-const MAX_RESERVED_BYTES: u64 = 1 << 48;
 /// Spares leave one part in this many of the capacity free for a merge that lacks space.
 const MERGE_SPACE_DIVISOR: u64 = 8;
 
-/// The load that is about to move to this peer. Without it, every range would move a slot to the
-/// same light peer at once, and then all would move away again.
+/// The bytes that this peer had to hand off or to remove at its last measurement, and since when.
 #[derive(Default)]
-pub struct Reservation {
-    byte_count: u64,
-    expiry_time: Instant,
+pub struct HandoffProgress {
+    fragment_bytes: u64,
+    change_time: Instant,
 }
 
 /// The last write of a client for which this peer had no space. Its free space alone does not show
@@ -52,49 +50,41 @@ impl Drop for RebuildGuard<'_> {
 }
 
 impl Holder {
-    pub fn handle_probe(&self, request: Probe) -> ProbeReply {
-        let site = request.includes_site.then(|| self.draw_site()).flatten();
-        let now = self.runtime.now();
-        let mut load =
-            request.rectangle.map_or_else(|| self.get_load(), |keys| self.get_load_for(&keys));
-        let mut reservation = self.reservation.lock();
-        let Reservation { byte_count, expiry_time } = &mut *reservation;
-        if now >= *expiry_time {
-            *byte_count = 0;
-            *expiry_time = now + self.timing.reservation_lifetime;
-        }
-        load.load_bytes = load.load_bytes.saturating_add(*byte_count);
-        *byte_count = byte_count.saturating_add(request.reserved_bytes).min(MAX_RESERVED_BYTES);
-        if self.is_conserving.load(Ordering::Relaxed) {
-            // Only a repair without another candidate uses the reserve.
-            load.repair_reserve_bytes = load.get_repairable_bytes();
-            (load.free_bytes, load.spares.room_bytes) = (Some(0), 0);
-        }
-        ProbeReply { load, site }
-    }
-
-    /// Returns this peer's load as a holder of `rectangle`. A hash partition may be held anywhere.
-    pub fn get_load_for(&self, rectangle: &Rectangle) -> PeerLoad {
-        let is_misplaced = rectangle.hashes == Default::default()
-            && self.ring.get_table().is_misplaced(&rectangle.interval);
-        PeerLoad { is_misplaced, ..self.get_load() }
-    }
-
     pub fn get_load(&self) -> PeerLoad {
+        self.measure_load(0)
+    }
+
+    /// Returns the load that this peer has once slots of `departing_bytes` have left it.
+    pub(super) fn measure_load(&self, departing_bytes: u64) -> PeerLoad {
         let totals = self.regions.get_totals();
         let weight = self.ring.get_weight();
         let usage = self.get_usable_space();
-        let SpaceRefusal { required_bytes, expiry_time, .. } = *self.space_refusal.lock();
-        let space_bytes = self.compute_client_space(totals.load_bytes, usage);
-        let is_refusing = self.runtime.now() < expiry_time && space_bytes < required_bytes;
-        let free_bytes = if is_refusing { 0 } else { space_bytes };
         let spare_budget = self.build_spare_budget(&totals, usage);
+        let load_bytes = totals.load_bytes.saturating_sub(departing_bytes);
+        let releasing_bytes = match self.can_take_slots() {
+            true => {
+                self.estimate_releasing_bytes(&totals, usage)
+                    + spare_budget.get_excess_bytes()
+                    + departing_bytes
+            }
+            false => 0,
+        };
+        let writable_bytes = usage.writable_bytes.saturating_add(releasing_bytes);
+        let eventual_bytes =
+            self.compute_client_space(load_bytes, StoreUsage { writable_bytes, ..usage });
+        let SpaceRefusal { required_bytes, expiry_time, .. } = *self.space_refusal.lock();
+        let required_bytes = if self.runtime.now() < expiry_time { required_bytes } else { 0 };
+        let is_refusing = eventual_bytes < required_bytes;
+        let (free_bytes, eventual_bytes) = match is_refusing {
+            true => (0, 0),
+            false => (self.compute_client_space(totals.load_bytes, usage), eventual_bytes),
+        };
         let evictable_bytes = if self.can_take_slots() { totals.spare_fragment_bytes } else { 0 };
         let zone = self.ring.get_table().get_own_record().zone.clone();
         PeerLoad {
             incarnation: self.ring.incarnation,
             zone,
-            load_bytes: totals.load_bytes,
+            load_bytes,
             written_bytes_per_second: self.regions.compute_write_rate(&KeyInterval::default()),
             weight,
             is_misplaced: false,
@@ -108,10 +98,25 @@ impl Holder {
             is_leaving: self.is_leaving(),
             has_slow_disk: self.is_disk_slow() && !is_refusing,
             free_bytes: Some(free_bytes),
+            upcoming_free_bytes: eventual_bytes - free_bytes,
+            min_free_bytes: compute_min_free_bytes(totals.largest_slot_bytes).max(required_bytes),
+            releasing_bytes,
             repair_reserve_bytes: (usage.repairable_bytes - free_bytes)
                 .saturating_add(evictable_bytes),
             backlog_bytes: spare_budget.missing_bytes,
         }
+    }
+
+    /// Returns the disk bytes that collections and handoffs will free. Neither counts once it is stuck.
+    fn estimate_releasing_bytes(&self, totals: &StoreTotals, usage: StoreUsage) -> u64 {
+        let (now, fragment_bytes) = (self.runtime.now(), totals.surplus_fragment_bytes);
+        let mut progress = self.handoff_progress.lock();
+        if progress.fragment_bytes != fragment_bytes {
+            *progress = HandoffProgress { fragment_bytes, change_time: now };
+        }
+        let is_handing_off = now < progress.change_time + self.timing.space_refusal_lifetime;
+        let garbage_bytes = if usage.is_reclaiming { usage.garbage_bytes } else { 0 };
+        garbage_bytes + if is_handing_off { fragment_bytes } else { 0 }
     }
 
     fn get_usable_space(&self) -> StoreUsage {

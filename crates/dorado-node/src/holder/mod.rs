@@ -20,6 +20,7 @@ mod redirect;
 mod referral;
 pub mod regions;
 mod repair_sources;
+mod reservations;
 mod scrub;
 mod traffic;
 mod votes;
@@ -51,8 +52,9 @@ use self::{
     admission::AdmissionState,
     commit_latency::CommitLatency,
     disk_monitor::DiskHealth,
-    load::{Reservation, SpaceRefusal},
+    load::{HandoffProgress, SpaceRefusal},
     referral::Referrals,
+    reservations::Reservation,
     traffic::Traffic,
 };
 use crate::{NodeConfig, recent_map::RecentMap, ring::Ring};
@@ -75,7 +77,8 @@ pub struct Holder {
     promises: Mutex<PromiseTable>,
     referrals: Mutex<Referrals>,
     traffic: Mutex<Traffic>,
-    reservation: Mutex<Reservation>,
+    reservations: Mutex<Vec<Reservation>>,
+    handoff_progress: Mutex<HandoffProgress>,
     space_refusal: Mutex<SpaceRefusal>,
     admission: Mutex<AdmissionState>,
     /// Signals that bulk writes are about to wait for the updates of the spares.
@@ -112,7 +115,8 @@ impl Holder {
             quotas: Mutex::default(),
             referrals: Mutex::default(),
             traffic: Mutex::default(),
-            reservation: Mutex::default(),
+            reservations: Mutex::default(),
+            handoff_progress: Mutex::default(),
             space_refusal: Mutex::default(),
             admission: Mutex::default(),
             backlog_signal: Notify::new(),

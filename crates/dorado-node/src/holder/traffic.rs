@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use dorado_core::{
-    Activity, HashInterval, KeyInterval, Rectangle, hotspot::PeerTraffic,
-    quorum::DATA_FRAGMENT_COUNT, range_map::Piece, traffic::TrafficMeter,
+    Activity, HashInterval, KeyInterval, Rectangle,
+    hotspot::PeerTraffic,
+    quorum::DATA_FRAGMENT_COUNT,
+    range_map::Piece,
+    traffic::{MIN_BATCH_WRITES, TrafficMeter},
 };
 use dorado_runtime::Instant;
 
@@ -64,7 +67,10 @@ impl Holder {
     }
 
     /// Counts the writes of `request`, whether or not they are refused. A repeated one counts once.
-    pub fn record_writes(&self, request: &StoreFragments) {
+    /// With `is_batch_part` they count as a batch, however few they are.
+    pub fn record_writes(&self, request: &StoreFragments, is_batch_part: bool) {
+        let write_count =
+            request.rows.0.len().max(if is_batch_part { MIN_BATCH_WRITES } else { 1 });
         self.access_meter(|meter| {
             for (key, fragment) in &request.rows.0 {
                 let byte_count = match fragment {
@@ -72,7 +78,7 @@ impl Holder {
                     StoredFragment::Tombstone => 0,
                     StoredFragment::SentEarlier(_) => continue,
                 };
-                meter.record_write(key, byte_count as u64, request.rows.0.len());
+                meter.record_write(key, byte_count as u64, write_count);
             }
         });
     }
@@ -129,7 +135,7 @@ impl Holder {
     /// Returns this peer's loads from before the reservation in `request`.
     pub fn handle_probe_traffic(&self, request: ProbeTraffic) -> TrafficReply {
         let load = self.get_load();
-        let _order = self.reservation.lock();
+        let _order = self.reservations.lock();
         let traffic = self.get_traffic();
         let reservations = &mut self.traffic.lock().reservations;
         if let Some((rectangle, max_count)) = request.reservation

@@ -58,7 +58,7 @@ impl Holder {
         range: &RangeId,
         request: StoreFragments,
     ) -> Outcome<Option<Vec<KeyPromise>>> {
-        self.record_writes(&request);
+        self.record_writes(&request, self.is_writing_batch(sender, &range.rectangle));
         let rows = &request.rows.0;
         let Some(scope) = self.check_claim(sender, &request)? else {
             return Ok(Reply { value: None, sequence: 0 });

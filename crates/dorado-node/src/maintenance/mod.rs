@@ -25,6 +25,7 @@ mod hotspot;
 mod inspection;
 mod leader;
 mod merge;
+mod moves;
 mod orphans;
 mod overview;
 mod paxos;

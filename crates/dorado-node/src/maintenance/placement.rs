@@ -1,25 +1,20 @@
-//! Finds peers for a range's slots: to replace failed holders, and to even out the load.
+//! Finds peers for a range's slots, and replaces failed holders.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use dorado_core::{
-    Contact, Descriptor, Direction, Key, KeyInterval, SlotSet,
-    descriptor::EarlierHolder,
+    Contact, Descriptor, SlotSet,
     placement::{
-        Candidate, MAX_ZONE_SLOTS, MOVE_CANDIDATE_COUNT, PeerLoad, REPLACEMENT_CANDIDATE_COUNT,
-        SizeFilter, count_zone_members, estimate_slot_bytes, take_replacement,
+        Candidate, MAX_ZONE_SLOTS, PeerLoad, REPLACEMENT_CANDIDATE_COUNT, SizeFilter,
+        count_zone_members, estimate_slot_bytes, take_replacement,
     },
     quorum::DATA_FRAGMENT_COUNT,
-    rebalancing::{MoveContext, choose_move},
     reconfiguration::Successor,
     row::RegionSummary,
-    spares::{SpareChange, should_replace_spare},
     survey::Reports,
 };
-use futures::future::join;
 
 use super::Maintenance;
-use crate::rpc::messages::{Probe, ProbeReply};
 
 const MAX_ZONE_RETRIES: u32 = 3;
 /// How far ahead the growth of a slot counts against a small peer.
@@ -179,104 +174,6 @@ impl Maintenance {
         table.get_record(contact.id).map(|record| record.zone.clone()).unwrap_or_default()
     }
 
-    /// Replaces at most one live holder. Every holder must be synced and past its first repair pass.
-    pub(super) async fn move_one_holder(
-        self: &Arc<Self>,
-        current: &Descriptor,
-        reports: &Reports,
-        summary: &RegionSummary,
-        successor: &mut Successor,
-    ) {
-        let loads = reports.list_loads();
-        let staying: Vec<_> = loads.iter().filter(|load| !load.is_leaving).cloned().collect();
-        let is_crowded = |load: &PeerLoad| count_zone_members(&load.zone, &loads) > MAX_ZONE_SLOTS;
-        let required_count =
-            usize::from(loads.iter().any(|load| load.is_leaving || is_crowded(load)));
-        let contacts =
-            self.choose_contacts(current, &staying, required_count, MOVE_CANDIDATE_COUNT);
-        let mut candidates = self.ring.probe_for_range(contacts.clone(), Some(current)).await;
-        let context = self.build_move_context(current, reports, summary);
-        // A full window must not refuse writes while other peers have space.
-        if loads.iter().any(|load| load.is_full(context.slot_bytes))
-            && !candidates.iter().any(|(_, load)| load.has_capacity(context.slot_bytes))
-        {
-            let mut others = self.ring.sample_peers(usize::MAX);
-            others.retain(|other| self.is_outsider(current, other) && !contacts.contains(other));
-            let others = self.runtime.sample_items(others, REPLACEMENT_CANDIDATE_COUNT);
-            candidates.extend(self.ring.probe_for_range(others, Some(current)).await);
-        }
-        let size_filter = self.build_size_filter(current, reports, summary);
-        let mut large_candidates = candidates.clone();
-        large_candidates.retain(|(_, load)| size_filter.accepts_peer(load));
-        // A small peer is better than none for a slot that cannot stay.
-        let lacks_space = |load: &PeerLoad| {
-            load.is_full(context.slot_bytes)
-                || load.get_repairable_bytes()
-                    < load.backlog_bytes.saturating_add(context.slot_bytes)
-        };
-        let is_required = required_count > 0 || loads.iter().any(lacks_space);
-        if !is_required || choose_move(&loads, &large_candidates, &context).is_some() {
-            candidates = large_candidates;
-        }
-        let Some((slot_index, candidate_index)) = choose_move(&loads, &candidates, &context) else {
-            return;
-        };
-        // An exchange with the slot's spare moves no data, unless the spare has to pass the slot on.
-        let spares = current.list_spares(slot_index).map(|spare| spare.contact);
-        let spares = spares.filter(|contact| self.is_outsider(current, contact)).collect();
-        let mut spares = self.ring.probe_for_range(spares, Some(current)).await;
-        let probed_spares = spares.clone();
-        spares.retain(|(_, load)| is_required || size_filter.accepts_peer(load));
-        let best_load = &candidates[candidate_index].1;
-        spares.retain(|(_, load)| is_required || !context.would_move_again(load, best_load));
-        let contact = match choose_move(&loads, &spares, &context) {
-            Some((index, spare_index)) if index == slot_index => spares[spare_index].0,
-            _ => candidates[candidate_index].0,
-        };
-        // Other ranges may have chosen the same peer. Each move narrows the gap by twice its size.
-        let rectangle = Some(current.get_rectangle());
-        let reserved_bytes = 2 * context.slot_bytes;
-        let probe = self
-            .ring
-            .send_control(contact, Probe { rectangle, reserved_bytes, ..Probe::default() });
-        let replies = join(self.ring.rpc.await_briefly(probe), self.has_slow_disk(contact));
-        let (Some(ProbeReply { mut load, .. }), has_slow_disk) = replies.await else { return };
-        load.has_slow_disk |= has_slow_disk;
-        let incarnation = load.incarnation;
-        let Some((slot_index, _)) = choose_move(&loads, &[(contact, load.clone())], &context)
-        else {
-            return;
-        };
-        tracing::debug!(
-            slot_bytes = context.slot_bytes,
-            holder_bytes = loads[slot_index].get_level().bytes,
-            candidate_bytes = load.get_level().bytes,
-            mean_bytes = context.mean.bytes,
-            is_misplaced = loads[slot_index].is_misplaced,
-            is_exchange = current.find_spare(contact.id) == Some(slot_index),
-            is_required,
-            "chose a move"
-        );
-        let outgoing = successor.get_descriptor().slots[slot_index].contact;
-        successor.replace_holder(slot_index, contact, incarnation);
-        let mut staying_loads = loads;
-        let outgoing_load = staying_loads.remove(slot_index);
-        if !outgoing_load.can_keep_spare(context.slot_bytes) {
-            return successor.change_spares(SpareChange::Remove(outgoing.id));
-        }
-        for (spare, spare_load) in &probed_spares {
-            if successor.get_descriptor().find_spare(spare.id) == Some(slot_index)
-                && should_replace_spare(&outgoing_load, spare_load, &load, &staying_loads)
-            {
-                successor.change_spares(SpareChange::Remove(spare.id));
-            }
-        }
-        if !successor.get_descriptor().has_spare(slot_index) {
-            let spare = EarlierHolder { contact: outgoing, slot_index: slot_index as u8 };
-            successor.change_spares(SpareChange::Add(spare));
-        }
-    }
-
     pub(super) fn build_size_filter(
         &self,
         current: &Descriptor,
@@ -288,37 +185,6 @@ impl Maintenance {
         let max_bytes = slot_bytes.max(self.config.range_size_bytes / DATA_FRAGMENT_COUNT as u64);
         let expected_bytes = max_bytes.min(slot_bytes + growth_bytes);
         SizeFilter::new(expected_bytes, self.ring.get_mean_load(), &reports.list_loads())
-    }
-
-    fn build_move_context(
-        &self,
-        current: &Descriptor,
-        reports: &Reports,
-        summary: &RegionSummary,
-    ) -> MoveContext {
-        let preceding_keys =
-            KeyInterval { start: Key::default(), end: Some(current.interval.start.clone()) };
-        // A stale descriptor only makes the mixing less useful. Partitions align to merge again.
-        let preceding = (!preceding_keys.is_empty() && !current.is_partition())
-            .then(|| {
-                self.ring.get_directory().find_route(&preceding_keys.into(), Direction::Reverse)
-            })
-            .flatten();
-        let list_holders = |descriptor: &Descriptor| descriptor.slots.map(|slot| slot.contact.id);
-        let task = self.get_task(&current.get_id());
-        MoveContext {
-            slot_bytes: estimate_slot_bytes(summary),
-            written_bytes_per_second: self.regions.compute_write_rate(&current.interval),
-            fullness: self.compute_fullness(summary),
-            holders: list_holders(current),
-            incomplete_slots: SlotSet::ALL - reports.get_complete_slots(),
-            preceding_holders: preceding.map(|route| list_holders(&route.descriptor)),
-            mean: self.ring.get_mean_load(),
-            is_settled: task.as_ref().is_ok_and(|task| {
-                self.runtime.now() > task.start_time + self.timing.stalled_repair_delay
-            }),
-            is_written: task.is_ok_and(|task| self.is_range_written(&task)),
-        }
     }
 
     /// Draws `count` peers for slots beside `holders`, from the least used zones first.

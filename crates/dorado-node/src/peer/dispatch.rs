@@ -228,8 +228,9 @@ fn dispatch_range_request(
             serve_request(body, |body| {
                 let Reply { value: promises, sequence } =
                     holder.handle_store(sender, range, body)?;
+                let has_slow_disk = holder.is_disk_slow();
                 Ok(Reply {
-                    value: crate::rpc::messages::StoreReply { promises, is_overrun },
+                    value: crate::rpc::messages::StoreReply { promises, is_overrun, has_slow_disk },
                     sequence,
                 })
             })

@@ -167,6 +167,11 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
         self.transfer_slots = SlotSet::ALL;
     }
 
+    /// Restarts the timeout of the operation, unless this round's progress is ignored.
+    pub fn record_progress(&self) {
+        self.progress.iter().for_each(Progress::record_chunk);
+    }
+
     /// Returns the progress of one call. A call that does not count is still withdrawn with its operation.
     fn get_call_progress(&self, is_counted: bool) -> Progress {
         let progress = self.progress.clone().filter(|_| is_counted);
@@ -176,7 +181,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
     fn record_delivery(&mut self, index: usize) {
         if self.transfer_slots.contains(index) {
             self.transfer_slots.remove(index);
-            self.progress.iter().for_each(Progress::record_chunk);
+            self.record_progress();
         }
     }
 
@@ -253,7 +258,7 @@ impl<'a, M: Message + Into<RangeRequest> + 'static> Round<'a, M> {
             self.max_answer_age *= 2;
             // Each attempt of a preempted write repeats these steps, and would restart its timeout.
             if self.operation.record_answer_age(self.action, self.max_answer_age) {
-                self.progress.iter().for_each(Progress::record_chunk);
+                self.record_progress();
             }
         }
         let expired = std::mem::replace(&mut self.answered, recent) - recent;

@@ -526,8 +526,11 @@ pub struct Probe {
     pub includes_site: bool,
     /// The range for which the peer is a candidate.
     pub rectangle: Option<Rectangle>,
-    /// Load that later probes should count for a while, because a slot is about to move here.
+    /// The size of a slot of `rectangle` that is about to move, or 0. It replaces the earlier reservation
+    /// of that range.
     pub reserved_bytes: u64,
+    /// True if the slot moves away from this peer, and false if it moves here.
+    pub is_departure: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -661,6 +664,8 @@ pub struct StoreReply {
     /// True if fragments reach the holder faster than its uplink can copy them to spares, or its backlog
     /// is far beyond its limit.
     pub is_overrun: bool,
+    /// True if its disk is slow. The writer then counts the commits of this write as progress.
+    pub has_slow_disk: bool,
 }
 
 /// A write's first round.
@@ -905,6 +910,8 @@ pub struct RequestSpareChange(pub SpareChange);
 pub struct RequestAdmission {
     /// What the writer's first value adds.
     pub required_bytes: u64,
+    /// True if further values of its batch follow. Small grants make a batch arrive as single writes.
+    pub is_batch: bool,
 }
 
 /// Asks for the peers with `ids`, which are a part of `page`.

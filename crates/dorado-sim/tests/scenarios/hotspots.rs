@@ -108,34 +108,35 @@ fn append_point_is_partitioned_and_merges_when_it_cools() {
     });
 }
 
-/// With this seed, two partitions turn hot and cold in alternation.
-const ALTERNATING_ACTIVITY_SEED: u64 = 86;
-
+/// The later load is 0.4 of the one at which a range may split, and 3 times the one at which it cools.
 #[test]
 fn partitions_merge_when_a_key_divides_their_remaining_load() {
-    assert_partitions_merge_under_divided_load();
-}
-
-#[test]
-#[should_panic(expected = "the partitions have not merged")]
-fn partitions_merge_although_they_cool_at_different_times() {
-    pin_seed(ALTERNATING_ACTIVITY_SEED);
-    assert_partitions_merge_under_divided_load();
-}
-
-/// The later load is 0.4 of the one at which a range may split, and 3 times the one at which it cools.
-fn assert_partitions_merge_under_divided_load() {
-    let mut has_merged = false;
     run_script(build_hotspot_options(), async |cluster| {
         partition_station(cluster).await.kill();
         let format_key = |number| format!("b{}/{number:06}", number % 9);
         let writers = start_writes_at_rate(cluster, WRITE_RATE / 10, format_key);
         let is_merged = || cluster.list_ranges().iter().all(|range| !range.is_partition());
-        has_merged = cluster.wait_until(150 * FAILURE_TIMEOUT, is_merged).await;
+        let has_merged = cluster.wait_until(150 * FAILURE_TIMEOUT, is_merged).await;
+        assert!(has_merged, "the partitions have not merged");
         writers.kill();
     });
-    // The checks of the history and of the recovery come first, so an expected failure hides neither.
-    assert!(has_merged, "the partitions have not merged");
+}
+
+/// Each burst is as much as makes a partition warm if it lasts, and the mean load is far below that.
+#[test]
+fn partitions_merge_although_they_cool_at_different_times() {
+    run_script(build_hotspot_options(), async |cluster| {
+        partition_station(cluster).await.kill();
+        let is_merged = || cluster.list_ranges().iter().all(|range| !range.is_partition());
+        let deadline = cluster.get_time() + 150 * FAILURE_TIMEOUT;
+        while !is_merged() {
+            assert!(cluster.get_time() < deadline, "the partitions have not merged");
+            let format_key = |number| format!("b{}/{:?}", number % 9, cluster.get_time());
+            let put_number = async |number| put_value(cluster, number, &format_key(number)).await;
+            futures::future::join_all((0..14).map(put_number)).await;
+            cluster.sleep(2 * FAILURE_TIMEOUT).await;
+        }
+    });
 }
 
 #[test]
@@ -154,6 +155,28 @@ fn sorted_bulk_load_is_not_partitioned() {
         };
         futures::future::join_all((0..3 * 24).map(write_later)).await;
         assert!(cluster.list_ranges().iter().all(|range| !range.is_partition()));
+    });
+}
+
+/// The writers divide each holder's grant, so that each sends its batches one value at a time.
+#[test]
+fn sorted_bulk_load_is_not_partitioned_although_grants_divide_its_batches() {
+    const WRITER_COUNT: usize = 8;
+    run_script(build_hotspot_options(), async |cluster| {
+        cluster.start_network(PEER_COUNT).await.unwrap();
+        wait_until_stable(cluster).await;
+        let end_time = cluster.get_time() + 4 * FAILURE_TIMEOUT;
+        let write_batches = async |peer| {
+            while cluster.get_time() < end_time {
+                let create_put = |index| Write {
+                    key: format!("b/{:09}/{peer}{index}", cluster.get_time().as_micros()).into(),
+                    value: Some(cluster.generate_value(200_000)),
+                };
+                cluster.write_batch(peer, (0..4).map(create_put).collect()).await.unwrap();
+            }
+        };
+        futures::future::join_all((0..WRITER_COUNT).map(write_batches)).await;
+        assert!(cluster.list_descriptors().iter().all(|range| !range.is_partition()));
     });
 }
 

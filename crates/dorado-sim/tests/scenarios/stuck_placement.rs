@@ -2,7 +2,8 @@
 
 use std::net::IpAddr;
 
-use dorado_sim::LinkOptions;
+use dorado_sim::{LinkOptions, Slowness};
+use futures::future::join_all;
 
 use crate::{
     fixture::*,
@@ -115,5 +116,62 @@ fn full_network_keeps_its_values_while_its_peers_depart_one_by_one() {
         // The check of the recovery needs space for its writes.
         let deletes = keys.into_iter().map(|key| Write { key, value: None }).collect();
         cluster.write_batch(0, deletes).await.unwrap();
+    });
+}
+
+/// Counts the slots that have passed from one peer to another, in all epochs so far.
+fn count_moves(cluster: &Cluster) -> usize {
+    let count_entries = |range: &Arc<Descriptor>| {
+        range.slots.iter().filter(|slot| slot.entry_epoch == range.epoch).count()
+    };
+    cluster.list_descriptors().iter().map(count_entries).sum()
+}
+
+/// Each peer has dozens of slots, whose leaders all see it full or empty at the same time. And on a slow disk,
+/// the fragments of a slot that has left take space for long.
+#[test]
+fn bulk_load_on_slow_disks_fills_small_peers_and_then_no_slot_moves() {
+    const PEER_COUNT: usize = 30;
+    const LIMIT_BYTES: usize = 2_000_000;
+    const VALUE_BYTES: usize = 20_000;
+    let options = ClusterOptions {
+        durability_check_share: 0.0,
+        configure_node: Arc::new(|config| {
+            config.range_size_bytes = LIMIT_BYTES as u64 / 6;
+            config.store = build_store_options(LIMIT_BYTES as u64);
+        }),
+        ..ClusterOptions::default()
+    };
+    run_script(options, async |cluster| {
+        cluster.start_network(PEER_COUNT).await.unwrap();
+        let peers = Vec::from_iter(0..PEER_COUNT);
+        let commit_latency = Duration::from_millis(700);
+        cluster.set_slowness(&peers, Slowness { commit_latency, ..Slowness::default() });
+        let (keys, deadline) = (Mutex::new(Vec::new()), cluster.get_time() + STEP_TIMEOUT);
+        let load_station = async |peer: usize| {
+            for index in 0.. {
+                let key = Key::from(format!("{peer:02}/{index:04}"));
+                let put =
+                    Write { key: key.clone(), value: Some(cluster.generate_value(VALUE_BYTES)) };
+                match cluster.write(peer, put).await {
+                    Ok(_) => keys.lock().push(key),
+                    Err(error) if error.to_string().contains("is full") => return,
+                    Err(_) => {}
+                }
+                assert!(cluster.get_time() < deadline, "the load stalls at {}", keys.lock().len());
+            }
+        };
+        join_all(peers.iter().copied().map(load_station)).await;
+        let value_percent = 100 * keys.lock().len() * VALUE_BYTES / PEER_COUNT / LIMIT_BYTES;
+        cluster.sleep(40 * FAILURE_TIMEOUT).await;
+        let move_count = count_moves(cluster);
+        cluster.sleep(60 * FAILURE_TIMEOUT).await;
+        // Holders answer that they are full from 85% of the slot limit, which is 21% in values.
+        assert!(value_percent >= 20, "refused at {value_percent}% of the storage limits");
+        assert_eq!(count_moves(cluster), move_count, "slots move long after the load");
+        cluster.set_slowness(&peers, Slowness::default());
+        // The check of the recovery needs space for its writes.
+        let deletes = keys.into_inner().into_iter().map(|key| Write { key, value: None });
+        cluster.write_batch(0, deletes.collect()).await.unwrap();
     });
 }

@@ -106,7 +106,7 @@ async fn accept_proposals(
         }
     }
     if !proposals.is_empty() {
-        let is_transfer = proposals.len() >= MIN_PROGRESS_ENTRIES
+        let is_transfer = (proposals.len() >= MIN_PROGRESS_ENTRIES || store_round.has_slow_disk())
             && group[0].retry_count + group[0].refused_accept_count <= MAX_PROGRESS_RETRIES;
         let accept = registers.accept_entries(
             &proposals,

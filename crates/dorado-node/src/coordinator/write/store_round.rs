@@ -8,7 +8,7 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use dorado_core::{
-    WriteId,
+    SlotSet, WriteId,
     erasure::encode_value,
     overload::Priority,
     packing::Rows,
@@ -70,6 +70,8 @@ pub struct StoreRound<'a> {
     round: Round<'a, StoreFragments>,
     /// The answer of each slot, which has a promise for each key or is empty.
     promises: [Vec<KeyPromise>; SLOT_COUNT],
+    /// The slots that have answered from a slow disk.
+    slow_slots: SlotSet,
     /// Encoded again once a holder lacks a fragment.
     resent_fragments: Option<GroupFragments>,
 }
@@ -168,6 +170,7 @@ impl<'a> StoreRound<'a> {
             authority,
             round,
             promises: Default::default(),
+            slow_slots: SlotSet::EMPTY,
             resent_fragments: None,
         }
     }
@@ -221,6 +224,11 @@ impl<'a> StoreRound<'a> {
                 ));
             }
         });
+    }
+
+    /// Returns true if a holder has answered from a slow disk.
+    pub fn has_slow_disk(&self) -> bool {
+        !self.slow_slots.is_empty()
     }
 
     /// Returns the promises so far for the write at `row_index` of the group.
@@ -300,6 +308,12 @@ impl<'a> StoreRound<'a> {
         };
         if matches!(event, RoundEvent::Answer(_, StoreReply { is_overrun: true, .. })) {
             self.coordinator.suspend_allowance();
+        }
+        if let RoundEvent::Answer(index, StoreReply { has_slow_disk: true, .. }) = event
+            && !self.slow_slots.contains(index)
+        {
+            self.slow_slots.insert(index);
+            self.round.record_progress();
         }
         match event {
             RoundEvent::Answer(index, StoreReply { promises: Some(promises), .. }) => {

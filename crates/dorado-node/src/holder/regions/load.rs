@@ -6,6 +6,7 @@ use dorado_core::{
     Entry, Key, KeyInterval,
     load::RecentWrite,
     placement::{estimate_entry_bytes, estimate_key_bytes, estimate_slot_bytes},
+    quorum::DATA_FRAGMENT_COUNT,
     range_map::Piece,
     region::Role,
     row::RegionSummary,
@@ -21,6 +22,9 @@ pub struct StoreTotals {
     pub region_count: u64,
     pub slot_count: u64,
     pub load_bytes: u64,
+    pub largest_slot_bytes: u64,
+    /// The fragments that await their handoff or their removal, approximately.
+    pub surplus_fragment_bytes: u64,
     pub spare_count: u64,
     /// The estimated size of the spares, and the bytes of their fragments.
     pub spare_load_bytes: u64,
@@ -44,8 +48,17 @@ impl RegionStore {
             totals.region_count += 1;
             if held.slot_index.is_some() {
                 totals.slot_count += 1;
-                totals.load_bytes += estimate_slot_bytes(&held.summary);
+                let slot_bytes = estimate_slot_bytes(&held.summary);
+                totals.load_bytes += slot_bytes;
+                totals.largest_slot_bytes = totals.largest_slot_bytes.max(slot_bytes);
             }
+            let RegionSummary { fragment_bytes, value_bytes, unreferenced_count, .. } =
+                held.summary;
+            totals.surplus_fragment_bytes += match (held.get_fragment_index(), unreferenced_count) {
+                (None, _) => fragment_bytes,
+                (Some(_), 0) => 0,
+                _ => fragment_bytes.saturating_sub(value_bytes / DATA_FRAGMENT_COUNT as u64),
+            };
         }
         totals
     }
