@@ -13,8 +13,11 @@ values is no day of that month, or it has a unit or the name of a quantity. The 
 agrees with any line: `Times in UTC` above `Station zone: CET` would pass with CET.
 
 **Cost.** A legend such as `sunrise is in UTC` above local times refuses a zone with daylight saving time, and has to be removed. Monthly
-counts that are never 0, directly after the month, need `--time-column year,month`. Zone names in other languages, and comments of
-JSON Lines, are not read.
+counts that are never 0, directly after the month, need `--time-column year,month`.
+
+**Other languages.** Comments of JSON Lines now reach the same check. A table has the usual names of UTC, of standard time and of 12 zones in about a dozen languages, and an abbreviation is found inside
+Chinese or Japanese text. A name outside the table is still ignored (`zone_with_an_unlisted_name_must_agree_with_the_flag`). Refusing every comment that is not understood would refuse nearly every
+title, and the names of CLDR would add a large dependency, and still miss inflections and cities.
 
 **Also.** Of 20 public files none was misread with exit code 0, but two had a header row rejected: the column formats of USGS RDB, and
 EddyPro's units such as `[W+1m-2]`, whose readings were stored without units. Square brackets now mark a unit.

@@ -13,7 +13,6 @@ file with a common meaning must import without a flag for a rare one. Equal byte
 | --- | --- | --- |
 | `sentinel_within_the_variation_of_its_column_is_refused` | A barometer that measures 999.9 hPa between 1004.1 and 1001.6 | A run of sentinels is already refused. Refusing every 999.9 would refuse most barometers. |
 | `file_order_refuses_an_hourly_duplicate_of_a_station_with_constant_readings` | A complete file of a rain gauge. The other meaning needs a duplicate and an omission in the same hour. | The count and the order of the rows are equal. Rejecting only that row would lose a real reading of each gauge every year. One earlier pair of equal rows makes a station constant, but a stricter rule would only refuse more complete files. |
-| `unknown_aligned_names_are_separate_although_no_row_has_both_values` | A column `Wind Dir` with a right-aligned value | The positions are equal. A longer list of names only moves the limit, and refusing unknown names with a space would refuse ordinary files. |
 
 ## Refuted
 
@@ -22,6 +21,7 @@ file with a common meaning must import without a flag for a rare one. Equal byte
 | `positive_sentinel_in_the_form_of_an_export_is_refused` | A [mark](import-literal-marks.md), as for -9999. The objection was that old backups of most barometers would be refused, but only those with an outlier need be. | Mark every listed sentinel, and refuse an unmarked one that now gets the warning. More old exports would need `--file-kind export`. |
 | `sentinel_that_is_a_spike_is_refused_beside_a_larger_spike`: 999.9 between 1020.2 and 1020.3, in a column with one 0.0 | It is an evident spike. The threshold is twice the largest other spike, so one faulty reading disables the rule. | Use a high quantile of the other spikes. That needs a new count of false refusals, also for radiation. |
 | `999.9` is stored between `1000.02` and `999.80`. | The column has two decimals, with trailing zeros. | Refuse a listed sentinel whose decimals differ from those of a column with a fixed number. |
+| `vent neig` above one value has the positions of `Wind Dir` | Nothing does, but a value below both words shows that most real names are one. | [Refuse the others](bug-import-joins-aligned-names.md). |
 
 ## What became of those
 

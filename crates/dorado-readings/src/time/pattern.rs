@@ -16,14 +16,22 @@ pub fn parse_with_pattern(pattern: &str, text: &str) -> Option<BrokenDownTime> {
     let time_of_day = &text[date.len()..];
     let width = if time_of_day.is_empty() { 0 } else { width };
     let text = format!("{date}{time_of_day:0>width$}");
-    let parts = BrokenDownTime::parse(pattern, &text).ok()?;
+    let mut parts = BrokenDownTime::parse(pattern, &text).ok()?;
     // The digits of a fraction and of an offset may vary, and both come last.
     let expected = parts.to_string(pattern).unwrap_or_default();
     let final_count = ["f", "z"].iter().filter(|letter| pattern.contains(**letter)).count();
     let expected_widths = list_number_widths(&expected);
     let expected_widths = &expected_widths[..expected_widths.len().saturating_sub(final_count)];
     let is_short = |(width, expected): (usize, &usize)| *expected >= 4 && width < *expected;
+    if is_month_or_year(pattern) {
+        parts.set_month(parts.month().or(Some(1))).and(parts.set_day(Some(1))).ok()?;
+    }
     (!list_number_widths(&text).into_iter().zip(expected_widths).any(is_short)).then_some(parts)
+}
+
+/// Returns true if `pattern` has no directive but those of a year and a month. Its time is their start.
+fn is_month_or_year(pattern: &str) -> bool {
+    pattern.split('%').skip(1).all(|directive| directive.starts_with(['Y', 'y', 'm', 'b', 'B']))
 }
 
 /// Returns the zone that the literal text of `pattern` states, as in `%H:%MZ` and `%T CET %Y`.

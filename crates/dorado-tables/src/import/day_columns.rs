@@ -1,7 +1,5 @@
 //! Finds the day of a table whose headers name only a year and a month.
 
-use jiff::civil::Date;
-
 use super::{
     headers::{format_flag_names, is_quantity_name},
     layout::Layout,
@@ -23,14 +21,7 @@ struct DayColumn {
 
 impl DayColumns {
     pub fn add_row(&mut self, layout: &Layout, cells: &[Cell]) {
-        let Some(indices) = layout.find_month_indices(cells) else { return };
-        let [year, month] = indices.map(|index| cells[index].get_text());
-        let parse_month = |format| Date::strptime(format, format!("{year}-{month}-1")).ok();
-        let Some(first_day) =
-            ["%Y-%m-%d", "%Y-%b-%d", "%Y-%B-%d"].into_iter().find_map(parse_month)
-        else {
-            return;
-        };
+        let Some((indices, first_day)) = layout.find_month(cells) else { return };
         for column in self.0.get_or_insert_with(|| list_candidates(layout, indices)) {
             let text = cells[column.index].get_text();
             if text.is_empty() {
@@ -46,24 +37,35 @@ impl DayColumns {
     }
 
     /// Returns the message for the first column in which every value is a day of its row's month.
-    pub fn describe_ambiguity(&self, time_headers: &[String]) -> Option<String> {
-        let [year, month] = time_headers else { return None };
+    /// `month_pattern` is that of a time in one column.
+    pub fn describe_ambiguity(
+        &self,
+        time_headers: &[String],
+        month_pattern: Option<&str>,
+    ) -> Option<String> {
         let column = self.0.iter().flatten().find(|column| {
             column.has_value && !(column.excludes_day_of_month && column.excludes_day_of_year)
         })?;
-        let flags = match column.excludes_day_of_month {
-            true => format_flag_names(&[year, &column.header]) + " --time-format '%Y %j'",
-            false => format_flag_names(&[year, month, &column.header]),
+        let flags = match (time_headers, column.excludes_day_of_month) {
+            ([year, _], true) => {
+                format_flag_names(&[year, &column.header]) + " --time-format '%Y %j'"
+            }
+            ([year, month], false) => format_flag_names(&[year, month, &column.header]),
+            ([month], false) => {
+                let names = format_flag_names(&[month, &column.header]);
+                format!("{names} --time-format '{} %d'", month_pattern?)
+            }
+            _ => return None,
         };
         Some(format!(
             "column {} may be the day: set --time-column {flags}, or --time-column {} if it is a field",
             quote_text(&column.header),
-            format_flag_names(&[year, month])
+            format_flag_names(&Vec::from_iter(time_headers.iter().map(String::as_str)))
         ))
     }
 }
 
-fn list_candidates(layout: &Layout, time_indices: [usize; 2]) -> Vec<DayColumn> {
+fn list_candidates(layout: &Layout, time_indices: &[usize]) -> Vec<DayColumn> {
     let fields = layout.fields.iter().filter(|field| {
         time_indices.iter().any(|index| index.abs_diff(field.index) == 1)
             && !field.has_unit

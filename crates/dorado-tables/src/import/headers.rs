@@ -27,7 +27,7 @@ const TIMESTAMP_NAMES: &[&str] = &[
 /// One of these is the time if no other header names it.
 const RARE_TIMESTAMP_NAMES: &str = "valid validtime obstime obstimelocal observationtime \
     referencetime referencetimestamp messdatum utctime localtime timelocal localdatetime \
-    datetimelocal measuredat recordedat";
+    datetimelocal measuredat recordedat yearmonth";
 const DATE_NAMES: &[&str] = &["date", "datum"];
 const TIME_NAMES: &[&str] = &["time", "timeutc", "zeit", "uhrzeit"];
 const PART_NAMES: [&str; 6] = ["year", "month", "day", "hour", "minute", "second"];
@@ -75,12 +75,27 @@ pub fn find_time_columns(headers: &[String], options: &ImportOptions) -> Option<
             });
             match (date_parts, time) {
                 (Some(parts), Some(time)) if parts.len() == 3 => Some([parts, vec![time]].concat()),
-                (parts, time) => {
-                    time.map(|time| vec![time]).or(parts).or_else(|| find_rare_timestamp(&names))
-                }
+                (parts, time) => (time.map(|time| vec![time]).or(parts))
+                    .or_else(|| find_rare_timestamp(&names))
+                    .or_else(|| find_format_letters(headers, options)),
             }
         }
     }
+}
+
+/// Returns the adjacent columns that spell a format, as `YYYY MM DD hh mm` does.
+fn find_format_letters(headers: &[String], options: &ImportOptions) -> Option<Vec<usize>> {
+    // The minute is `MM_2` if the month has the same header.
+    const PARTS: [&[&str]; 6] =
+        [&["yyyy", "yy"], &["mm"], &["dd"], &["hh"], &["mm", "mm_2"], &["ss"]];
+    let is_part = |(header, names): &(&String, &[&str])| {
+        names.contains(&header.trim_matches(['#', ' ']).to_lowercase().as_str())
+            && !is_ignored(header, options)
+    };
+    (0..headers.len()).find_map(|start| {
+        let count = headers[start..].iter().zip(PARTS).take_while(is_part).count();
+        (count >= 3).then(|| (start..start + count).collect())
+    })
 }
 
 /// Returns the index of the only one of `names` that is in [`RARE_TIMESTAMP_NAMES`].

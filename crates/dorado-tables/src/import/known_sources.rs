@@ -13,7 +13,6 @@ pub struct KnownSource {
     pub name: &'static str,
     /// A line starts with one of these in any letter case, after [`normalize_line`].
     signatures: &'static [&'static str],
-    time_columns: &'static [&'static str],
     time_pattern: Option<&'static str>,
     zone: SourceZone,
     /// Values of `--missing`, separated by spaces.
@@ -34,7 +33,6 @@ enum SourceZone {
 const DEFAULTS: KnownSource = KnownSource {
     name: "",
     signatures: &[],
-    time_columns: &[],
     time_pattern: None,
     zone: SourceZone::Unknown,
     missing_values: "",
@@ -46,11 +44,15 @@ const KNOWN_SOURCES: &[KnownSource] = &[
     KnownSource { name: "TOA5", signatures: &["TOA5"], header_row_count: 4, ..DEFAULTS },
     KnownSource {
         name: "NDBC",
-        signatures: &["#YY MM DD hh mm WDIR "],
-        time_columns: &["YY", "MM", "DD", "hh", "mm"],
+        signatures: &[
+            "#YY MM DD hh mm WDIR ",
+            "YYYY MM DD hh mm WD WSPD ",
+            "YYYY MM DD hh WD WSPD ",
+            "YY MM DD hh WD WSPD ",
+        ],
         zone: SourceZone::Utc,
-        missing_values: "MM WDIR=999 WSPD=99 GST=99 WVHT=99 DPD=99 APD=99 MWD=999 PRES=9999 \
-                         ATMP=999 WTMP=999 DEWP=999 VIS=99 TIDE=99",
+        missing_values: "MM WDIR=999 WD=999 WSPD=99 GST=99 WVHT=99 DPD=99 APD=99 MWD=999 PRES=9999 \
+                         BAR=9999 ATMP=999 WTMP=999 DEWP=999 VIS=99 TIDE=99",
         ..DEFAULTS
     },
     KnownSource {
@@ -105,9 +107,6 @@ pub fn apply_known_source(
     else {
         return Ok((None, options));
     };
-    if options.time_columns.is_empty() {
-        options.time_columns.extend(source.time_columns.iter().map(|name| name.to_string()));
-    }
     if let (Some(pattern), TimeFormat::Automatic) = (source.time_pattern, &flags.time.format) {
         options.time.format = TimeFormat::Pattern(pattern.into());
     }

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use anyhow::{Context, bail, ensure};
 use dorado_readings::{Label, MISSING_NUMBER, Number, Value, find_unit_in_name, time::HeaderZone};
+use jiff::civil::Date;
 
 use super::{
     DecimalMark, ImportOptions,
@@ -14,6 +15,7 @@ use super::{
         is_minute_name, is_month_name, is_time_of_day_name, list_headers, matches_header,
         normalize_name,
     },
+    months::parse_month,
     row_units::RowUnit,
     source::Cell,
     time_reader::is_zone,
@@ -37,6 +39,8 @@ pub struct Layout {
     pub duration_header: Option<String>,
     /// True if the second of those headers names a month.
     has_month_header: bool,
+    /// True if the first also names a year, so that two digits in it are one.
+    has_year_header: bool,
     /// The index of a station or time column, and that of a field that repeats its header.
     pub repeated_key_indices: Vec<(usize, usize)>,
     /// Sorted by label.
@@ -218,6 +222,7 @@ impl Layout {
                 .find(|header| is_duration_header(header))
                 .cloned(),
             has_month_header: time_headers.get(1).is_some_and(|header| is_month_name(header)),
+            has_year_header: ["yy", "year"].contains(&normalize_name(&time_headers[0]).as_str()),
             time_headers,
             description: match &station_index {
                 Some(index) => format!("station in {}, time in {time_names}", get_header(index)),
@@ -275,15 +280,26 @@ impl Layout {
         !self.has_month_header && self.count_date_columns(cells) == 3
     }
 
-    /// Returns the indices of the year and the month, if they are the whole time.
-    pub fn find_month_indices(&self, cells: &[Cell]) -> Option<[usize; 2]> {
-        self.time_indices[..].try_into().ok().filter(|_| self.count_date_columns(cells) == 2)
+    /// Returns the indices of the time, and the first day of its month, if it has only a year and a month.
+    pub fn find_month(&self, cells: &[Cell]) -> Option<(&[usize], Date)> {
+        let first_day = match self.time_indices[..] {
+            [index] => parse_month(cells[index].get_text())?.1,
+            [year, month] if self.count_date_columns(cells) == 2 => {
+                parse_month(&format!("{}-{}", cells[year].get_text(), cells[month].get_text()))?.1
+            }
+            _ => return None,
+        };
+        Some((&self.time_indices, first_day))
     }
 
     /// Returns 3 if the date is a year, a month and a day, 2 if it has no day, and otherwise 1.
     fn count_date_columns(&self, cells: &[Cell]) -> usize {
+        let is_short_year = |text: &str| {
+            self.has_year_header && self.has_month_header && expand_year(text).is_some()
+        };
         match self.time_indices[..] {
             [year_index, _, _, ..] if cells[year_index].get_text().len() == 4 => 3,
+            [year_index, _, _, ..] if is_short_year(cells[year_index].get_text()) => 3,
             [year_index, _] if self.has_month_header && cells[year_index].get_text().len() == 4 => {
                 2
             }
@@ -301,6 +317,10 @@ impl Layout {
         let date_column_count = self.count_date_columns(cells);
         if let Some(time_of_day) = time_of_day {
             parts[date_column_count] = time_of_day;
+        }
+        let year = parts.first().filter(|_| date_column_count == 3).and_then(|y| expand_year(y));
+        if let Some(year) = &year {
+            parts[0] = year;
         }
         let zone = parts.pop_if(|part| is_zone(part));
         let meridiem =
@@ -323,6 +343,12 @@ impl Layout {
             .chain(zone)
             .fold(time, |time, suffix| format!("{time} {suffix}").into())
     }
+}
+
+/// Returns the year from 1969 to 2068 that ends with `text`, if that is two digits.
+fn expand_year(text: &str) -> Option<String> {
+    (text.len() == 2 && text.bytes().all(|byte| byte.is_ascii_digit()))
+        .then(|| format!("{}{text}", if text < "69" { 20 } else { 19 }))
 }
 
 /// Returns the date that a spreadsheet or a data frame may have turned into the midnight `time`.

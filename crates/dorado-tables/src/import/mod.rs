@@ -20,6 +20,7 @@ mod hours;
 mod known_sources;
 mod layout;
 mod marked_rows;
+mod months;
 mod notation;
 mod profile;
 mod restore;

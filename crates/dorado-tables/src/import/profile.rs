@@ -13,6 +13,7 @@ use super::{
     day_columns::DayColumns,
     hours::{FractionalHour, HourStatistics},
     layout::Layout,
+    months::MonthTimes,
     notation::{ColumnProfile, Notation, may_have_quality_code},
     source::{Cell, MAX_PREAMBLE_ROW_COUNT, RowSink, read_rows},
     time_reader::is_time,
@@ -32,6 +33,7 @@ pub struct FileProfile {
     /// By index in [`DATE_ORDERS`], true if a date is invalid in that order and valid in another.
     pub excludes_date_order: [bool; 3],
     pub day_columns: DayColumns,
+    pub months: MonthTimes,
     pub hours: HourStatistics,
     /// True if some time has an hour that no 12-hour clock shows.
     pub has_24_hour_time: bool,
@@ -70,6 +72,7 @@ impl Profiler<'_> {
         // The meaning of a fraction does not affect the validity of the date.
         let time = self.layout.join_time(cells, FractionalHour::parse(time_of_day).map(|_| "0"));
         self.profile.has_24_hour_time = self.profile.has_24_hour_time || is_24_hour_time(&time);
+        self.profile.months.add_time(&time);
         if time.bytes().take_while(u8::is_ascii_digit).count() >= 4 {
             return;
         }

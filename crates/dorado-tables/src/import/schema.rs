@@ -1,6 +1,6 @@
 //! The conventions of a file, as a pure function of its profile and the flags.
 
-use dorado_readings::time::DateOrder;
+use dorado_readings::time::{DateOrder, TimeFormat};
 
 use super::{
     DecimalMark, HourFraction, ImportOptions,
@@ -13,6 +13,8 @@ use super::{
 pub struct ImportSchema {
     pub date_order: Option<DateOrder>,
     pub hour_fraction: Option<HourFraction>,
+    /// The pattern of the times, if they are months and no flag sets their format.
+    pub month_pattern: Option<&'static str>,
     /// True if `AM` in a field can belong to the time.
     pub may_have_meridiem: bool,
     /// The message for a field that may be the day of a year and a month.
@@ -40,12 +42,17 @@ pub fn infer_schema(profile: &FileProfile, options: &ImportOptions) -> ImportSch
         confirms_decimal_mark: decimal_mark
             .is_some_and(|mark| profile.column_marks.contains(&(index, mark))),
     };
+    let month_pattern =
+        profile.months.infer_pattern().filter(|_| options.time.format == TimeFormat::Automatic);
     ImportSchema {
+        month_pattern,
         date_order: options.time.date_order.or_else(|| infer_date_order(profile)),
         hour_fraction: options.hour_fraction.or_else(|| profile.hours.infer_fraction()),
         may_have_meridiem: !profile.has_24_hour_time,
-        day_ambiguity: (profile.day_columns.describe_ambiguity(&profile.time_headers))
-            .filter(|_| options.time_columns.is_empty()),
+        day_ambiguity: (profile
+            .day_columns
+            .describe_ambiguity(&profile.time_headers, month_pattern))
+        .filter(|_| options.time_columns.is_empty()),
         zone_statements: list_zone_statements(&[&profile.preamble[..], &profile.comments].concat()),
         separator: profile.separator,
         decimal_mark,
@@ -78,6 +85,7 @@ impl ImportSchema {
         let descriptions = [
             order.map(|order| format!(", date order {order:?}")),
             fraction.map(|fraction| format!(", hour fraction {fraction:?}")),
+            self.month_pattern.map(|_| ", each month at its first day".into()),
         ];
         descriptions.into_iter().flatten().collect::<String>().to_lowercase()
     }

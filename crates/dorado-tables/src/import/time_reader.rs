@@ -56,7 +56,10 @@ impl<'a> TimeReader<'a> {
         options: &'a ImportOptions,
         previous_times: &'a mut PreviousTimes,
     ) -> Self {
-        let parser = TimeOptions { date_order: schema.date_order, ..options.time.clone() };
+        let mut parser = TimeOptions { date_order: schema.date_order, ..options.time.clone() };
+        if let Some(pattern) = schema.month_pattern {
+            parser.format = TimeFormat::Pattern(pattern.into());
+        }
         TimeReader {
             schema,
             options,

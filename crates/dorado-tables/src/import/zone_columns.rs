@@ -5,6 +5,11 @@ use jiff::{Timestamp, tz::Offset};
 
 use super::{headers::normalize_name, time_reader::is_zone, zone_prose::list_named_zones};
 
+/// A normalized name with one of these has a zone as its value.
+const ZONE_HEADER_PARTS: &str = "timezone utcoff gmtoff zoneoffset offsetutc fromutc zeitzone \
+    fuseauhoraire zonahoraria husohorario fusohorário fusoorario tijdzone tidszon tidssone \
+    aikavyöhyke strefaczasowa часовойпояс 时区 タイムゾーン";
+
 /// How strongly the header of a field indicates a time zone.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ZoneColumn {
@@ -19,13 +24,11 @@ pub enum ZoneColumn {
 impl ZoneColumn {
     pub fn from_header(header: &str) -> ZoneColumn {
         let name = normalize_name(header);
-        let parts =
-            ["timezone", "zeitzone", "utcoff", "gmtoff", "zoneoffset", "offsetutc", "fromutc"];
         let first_word = header.split(|c: char| !c.is_alphanumeric()).next();
         if matches!(first_word, Some("tz" | "TZ"))
             || first_word.is_some_and(|word| word.eq_ignore_ascii_case("tzone"))
             || name.starts_with("tzoff")
-            || parts.iter().any(|part| name.contains(part))
+            || ZONE_HEADER_PARTS.split(' ').any(|part| name.contains(part))
         {
             return ZoneColumn::Explicit;
         }
@@ -104,8 +107,13 @@ pub fn list_zone_statements(preamble: &[Vec<String>]) -> Vec<ZoneStatement> {
             let (name, rest) = cell.split_once([':', '=']).unwrap_or((cell, ""));
             let create_statement =
                 |value: &str| ZoneStatement { name: name.into(), values: vec![value.into()] };
-            if ZoneColumn::from_header(name.trim_start_matches(['#', ' '])) != ZoneColumn::Explicit
-            {
+            // In aligned text, each word of a name is a cell.
+            let first_word = row[..index].last().filter(|_| cell.ends_with([':', '=']));
+            let whole_name = first_word.map(|word| format!("{word} {name}"));
+            let is_explicit = |name: &str| {
+                ZoneColumn::from_header(name.trim_start_matches(['#', ' '])) == ZoneColumn::Explicit
+            };
+            if !is_explicit(name) && !whole_name.is_some_and(|name| is_explicit(&name)) {
                 continue;
             }
             let neighbors = [rest].into_iter().chain(row.get(index + 1).map(String::as_str));

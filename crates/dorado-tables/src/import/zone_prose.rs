@@ -7,23 +7,55 @@ use super::layout::is_meridiem;
 /// The zone of a line that names standard time, and no offset.
 pub const STANDARD_TIME: &str = "standard time";
 
-/// The words before `time` in the name of a zone, and its abbreviation.
-const ZONE_NAMES: &[(&str, &str)] = &[
-    ("universal", "UTC"),
-    ("greenwich mean", "UTC"),
-    ("zulu", "UTC"),
-    ("eastern standard", "EST"),
-    ("eastern daylight", "EDT"),
-    ("central standard", "CST"),
-    ("central daylight", "CDT"),
-    ("mountain standard", "MST"),
-    ("mountain daylight", "MDT"),
-    ("pacific standard", "PST"),
-    ("pacific daylight", "PDT"),
+/// Abbreviations of which one applies, and the names of that zone in lower case. A space stands for an apostrophe.
+const ZONE_NAMES: &[(&[&str], &str)] = &[
+    (
+        &["UTC"],
+        "universal time, greenwich mean time, zulu time, weltzeit, temps universel, heure universelle, \
+         tiempo universal, hora universal, tempo universal, tempo universale, wereldtijd, universele tijd, \
+         czas uniwersalny, světový čas, universell tid, всемирное время, всемирному времени, 世界时, 世界時",
+    ),
+    (&["EST"], "eastern standard time, heure normale de l est"),
+    (&["EDT"], "eastern daylight time, heure avancée de l est"),
+    (&["EST", "EDT"], "eastern time, heure de l est"),
+    (&["CST"], "central standard time"),
+    (&["CDT"], "central daylight time"),
+    (&["CST", "CDT"], "central time"),
+    (&["MST"], "mountain standard time"),
+    (&["MDT"], "mountain daylight time"),
+    (&["MST", "MDT"], "mountain time"),
+    (&["PST"], "pacific standard time"),
+    (&["PDT"], "pacific daylight time"),
+    (&["PST", "PDT"], "pacific time"),
+    (
+        &["CEST"],
+        "central european summer time, mitteleuropäische sommerzeit, mitteleuropäischer sommerzeit",
+    ),
+    (
+        &["CET", "CEST"],
+        "central european time, mitteleuropäische zeit, mitteleuropäischer zeit, heure d europe centrale, \
+         hora central europea, midden-europese tijd, czas środkowoeuropejski, středoevropský čas",
+    ),
+    (&["MSK"], "moscow time, мск, московское время, московскому времени, время московское"),
+    (&["BRT"], "horário de brasília, hora de brasília"),
+    (&["+08:00"], "beijing time, 北京时间, 北京時間"),
+    (&["JST"], "japan standard time, 日本時間, 日本標準時"),
+    (&["KST"], "korea standard time, 한국 표준시, 한국표준시"),
+    (
+        &[STANDARD_TIME],
+        "standard time, winter time, normalzeit, winterzeit, heure normale, heure d hiver, hora estándar, \
+         horario de invierno, horário padrão, ora solare, wintertijd, normaltid, vintertid, czas zimowy",
+    ),
 ];
+/// The most words that one of those names has.
+const MAX_NAME_WORD_COUNT: usize = 5;
 /// Abbreviations with another meaning, as in `KEY WEST`. They are zones only after [`LINKING_WORDS`].
-const HOMONYMS: &[&str] = &["ART", "CAT", "EAT", "LST", "MET", "UT", "WAT", "WEST", "WET", "WIT"];
-const LINKING_WORDS: &[&str] = &["in", "is", "are", "time", "times", "zone", "hour", "hours"];
+const HOMONYMS: &[&str] =
+    &["ART", "CAT", "EAT", "LST", "MET", "TU", "UT", "WAT", "WEST", "WET", "WIT"];
+const LINKING_WORDS: &[&str] = &[
+    "in", "is", "are", "time", "times", "zone", "hour", "hours", "en", "heure", "heures", "hora",
+    "horas", "zeit", "zeiten",
+];
 /// A zone after one of these is not that of the times, as in `converted from UTC`.
 const RELATION_WORDS: &[&str] = &["not", "nicht", "from", "of", "behind", "than", "relative"];
 
@@ -52,7 +84,8 @@ pub fn list_named_zones(cells: &[String]) -> Vec<String> {
 }
 
 fn split_words(cell: &str) -> impl Iterator<Item = Word<'_>> {
-    let parts = cell.split(|c: char| c.is_whitespace() || "()[]=#\"'".contains(c));
+    let parts = cell.split(|c: char| c.is_whitespace() || "()[]=#\"'’（）：，。".contains(c));
+    let parts = parts.flat_map(split_scripts);
     // Only a time of day or an offset has a colon inside it.
     let parts = parts.flat_map(|part| {
         let has_digit = part.contains(|c: char| c.is_ascii_digit());
@@ -64,6 +97,22 @@ fn split_words(cell: &str) -> impl Iterator<Item = Word<'_>> {
     });
     let texts = parts.map(|part| part.trim_matches(['.', ':'])).filter(|text| !text.is_empty());
     texts.enumerate().map(|(index, text)| Word { text, starts_cell: index == 0 })
+}
+
+/// Chinese and Japanese have no space around a word in another script.
+fn is_unspaced(character: char) -> bool {
+    ('\u{3040}'..='\u{9fff}').contains(&character)
+}
+
+/// Splits `text` wherever a script without spaces starts or ends.
+fn split_scripts(mut text: &str) -> impl Iterator<Item = &str> {
+    std::iter::from_fn(move || {
+        let is_first_unspaced = is_unspaced(text.chars().next()?);
+        let length = text.find(|c| is_unspaced(c) != is_first_unspaced).unwrap_or(text.len());
+        let part;
+        (part, text) = text.split_at(length);
+        Some(part)
+    })
 }
 
 /// Returns true if the word at `index` follows a time of day or a relation, or is part of `UTC offset`.
@@ -83,13 +132,19 @@ fn describes_other_time(words: &[Word], index: usize) -> bool {
 /// Returns the zone that starts at the word `index`, or both of `CET/CEST`.
 fn parse_zones(words: &[Word], index: usize) -> Vec<String> {
     let text = words[index].text;
-    let following = Vec::from_iter(words[index..].iter().take(3).map(|word| word.text));
-    let phrase = following.join(" ").to_lowercase();
-    let spelled_zone = (ZONE_NAMES.iter().chain([&("standard", STANDARD_TIME)]))
-        .find(|(name, _)| phrase.strip_prefix(name).is_some_and(|rest| rest.starts_with(" time")));
-    if let Some((_, zone)) = spelled_zone {
-        return vec![zone.to_string()];
+    let following = words[index..].iter().map(|word| word.text);
+    let phrase =
+        Vec::from_iter(following.clone().take(MAX_NAME_WORD_COUNT)).join(" ").to_lowercase();
+    let has_name = |name: &str| match name.starts_with(is_unspaced) {
+        true => text.contains(name),
+        false => {
+            phrase.strip_prefix(name).is_some_and(|rest| rest.is_empty() || rest.starts_with(' '))
+        }
+    };
+    if let Some((zones, _)) = ZONE_NAMES.iter().find(|(_, names)| names.split(", ").any(has_name)) {
+        return zones.iter().map(ToString::to_string).collect();
     }
+    let following = Vec::from_iter(following.take(3));
     let is_utc = ["UTC", "GMT"].iter().any(|name| text.to_uppercase().starts_with(name));
     let is_offset = text.starts_with(['+', '-']) && text.len() == 6 && text.contains(':');
     if is_utc || is_offset || text.contains('/') {
@@ -104,7 +159,7 @@ fn parse_zones(words: &[Word], index: usize) -> Vec<String> {
     let is_linked = words[..index].last().is_some_and(|word| word.is_among(LINKING_WORDS));
     let parse_abbreviation = |name: &str| match name {
         _ if name.contains(char::is_lowercase) || HOMONYMS.contains(&name) && !is_linked => None,
-        "UT" | "UTC" | "GMT" => Some("UTC".to_owned()),
+        "TU" | "UT" | "UTC" | "GMT" => Some("UTC".to_owned()),
         "LST" => Some(STANDARD_TIME.to_owned()),
         _ => ZoneLabel::from_abbreviation(name).map(|_| name.to_owned()),
     };

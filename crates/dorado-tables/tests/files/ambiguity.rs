@@ -628,8 +628,7 @@ fn value_below_two_names_that_were_taken_for_one_is_not_moved_to_a_blank_column(
     let contents = "            time  gust    T solar_radiation\n\
                     2026-03-07 02:00       20.8               0\n\
                     2026-03-07 02:10 -0.15                    0\n";
-    let lines = import_bytes(contents, &create_options()).unwrap();
-    assert_eq!(list_times(lines.clone())[0], "rejected", "{lines:?}");
+    assert_refused(contents, &create_options(), "may be one name or several");
 }
 
 /// Release 3119c58 exports these cells for text that a station has uploaded.
@@ -656,18 +655,31 @@ fn value_that_a_spreadsheet_has_respelled_in_an_export_keeps_its_type() {
 
 /// `Wind Dir` is one name, with the same positions.
 #[test]
-#[should_panic(expected = "two names are taken for one")]
-fn unknown_aligned_names_are_separate_although_no_row_has_both_values() {
-    let contents = "time              vent neig\n2026-01-13 11:00        0.4\n";
-    let fields = import_fields(contents, &create_options());
-    assert!(!fields[0].contains("vent neig"), "two names are taken for one: {fields:?}");
+fn aligned_words_that_no_value_spans_may_be_one_name_or_two() {
+    for (first, second) in [("vent", "neig"), ("wind", "rain"), ("snow", "temp"), ("Wind", "Gust")]
+    {
+        let contents = format!("time              {first} {second}\n2026-01-13 11:00        0.4\n");
+        let advice =
+            format!("--columns 'time,{first} {second}', or --columns time,{first},{second}");
+        assert_refused(&contents, &create_options(), &advice);
+        for names in [vec!["time", first, second], vec!["time", &format!("{first} {second}")]] {
+            let column_names = Vec::from_iter(names.iter().map(ToString::to_string));
+            let options = ImportOptions { column_names, ..create_options() };
+            assert_eq!(
+                import_fields(&contents, &options),
+                [format!("{}:0.4", names[names.len() - 1])]
+            );
+        }
+    }
+    let alternating = "time              vent neig  t\n2026-01-13 11:00        0.4  1\n\
+                       2026-01-13 11:10   3.5       2\n";
+    assert_refused(alternating, &create_options(), "may be one name or several");
 }
 
 #[test]
-fn aligned_names_are_separate_although_no_row_has_both_values() {
-    let contents = "time              wind rain\n2026-01-13 11:00        0.4\n";
-    let fields = import_fields(contents, &create_options());
-    assert!(!fields[0].contains("wind rain"), "two names are taken for one: {fields:?}");
+fn aligned_words_above_one_value_or_with_a_unit_are_one_name() {
+    let contents = "time              Wind Dir  Temp °C  Soil 2\n2026-01-13 11:00     270.5        4       5\n";
+    assert_eq!(import_fields(contents, &create_options()), ["Soil 2:5,Temp[°C]:4,Wind Dir:270.5"]);
 }
 
 #[test]

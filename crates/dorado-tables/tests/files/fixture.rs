@@ -48,6 +48,13 @@ pub fn import_files_with_suffix(
     read_files(files, suffix, options).map(|lines| lines.0)
 }
 
+/// As [`import_bytes`], for a file with others beside it.
+pub fn import_path(path: &std::path::Path, options: &ImportOptions) -> Vec<String> {
+    let mut lines = Lines::default();
+    read_file(path, options, Default::default(), &mut Default::default(), &mut lines).unwrap();
+    lines.0
+}
+
 /// Returns the key and the value of each row that is not rejected.
 pub fn import_pairs(contents: &[u8]) -> Result<Vec<Pair>, String> {
     read_files(&[contents], "", &ImportOptions::default()).map(|lines| lines.1)

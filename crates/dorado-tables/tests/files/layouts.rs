@@ -63,7 +63,7 @@ fn rows_around_the_header_give_names_and_units() {
             "In Temp:20.5,Out Temp:1.5,Rain:2",
         ),
         (
-            "Date        Air Temp (°C)  Wind Dir\n2027-01-10  1.5 NW\n",
+            "Date        Air Temp (°C)  Wind Dir\n2027-01-10 1.5 NW\n",
             "Air Temp[°C]:1.5,Wind Dir:NW",
         ),
         ("date,t,t\n,max,min\n2027-01-10,5,1\n", "t max:5,t min:1"),

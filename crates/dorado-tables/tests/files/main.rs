@@ -2,6 +2,7 @@
 #![cfg(test)]
 
 mod ambiguity;
+mod archives;
 mod cells;
 mod export;
 mod fixture;

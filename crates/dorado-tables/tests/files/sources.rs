@@ -217,6 +217,15 @@ fn zone_in_prose_or_an_unnamed_cell_must_agree_with_the_flag() {
         ("# Recorded in Eastern Standard Time", "-05:00"),
         ("# All times are local standard time", "+01:00"),
         ("# Times are in MET", "+01:00"),
+        ("# Alle Angaben in Weltzeit", "UTC"),
+        ("# Heures en temps universel", "UTC"),
+        ("# Heures TU", "UTC"),
+        ("# Fuseau horaire: -5", "-05:00"),
+        ("# Dati in ora solare", "+01:00"),
+        ("# Время московское", "+03:00"),
+        ("# 时间均为北京时间", "+08:00"),
+        ("# 時刻はJSTです", "+09:00"),
+        ("# Times are Pacific Time", "-07:00"),
         ("Site 4,UTC,100 m", "UTC"),
         ("Site 4,-07:00,100 m", "-07:00"),
         ("Site 4,Asia/Tokyo,100 m", "+09:00"),
@@ -226,6 +235,8 @@ fn zone_in_prose_or_an_unnamed_cell_must_agree_with_the_flag() {
             format!("time,t\n# {line}\n2026-07-15 12:00,1\n"),
             format!("time,t\n2026-07-15 12:00,1\n# {line}\n"),
             format!("{line}\ntime              t\n2026-07-15 12:00  1\n"),
+            format!("// {line}\n{{\"time\": \"2026-07-15 12:00\", \"t\": 1}}\n"),
+            format!("{{\"time\": \"2026-07-15 12:00\", \"t\": 1}}\n/* {line} */\n"),
         ] {
             let result = import_bytes(&contents, &create_station_options("Europe/Berlin"));
             assert!(result.is_err_and(|error| error.contains("another offset")), "{contents}");
@@ -233,6 +244,15 @@ fn zone_in_prose_or_an_unnamed_cell_must_agree_with_the_flag() {
             assert!(result.is_ok(), "{contents}: {result:?}");
         }
     }
+}
+
+/// A known issue: no list has every name of every zone.
+#[test]
+#[should_panic(expected = "the zone in the comment is ignored")]
+fn zone_with_an_unlisted_name_must_agree_with_the_flag() {
+    let contents = "# Saatler Türkiye saatine göredir\ntime,t\n2026-07-15 12:00,1\n";
+    let result = import_bytes(contents, &create_station_options("Europe/Berlin"));
+    assert!(result.is_err(), "the zone in the comment is ignored");
 }
 
 #[test]
@@ -246,6 +266,8 @@ fn prose_that_agrees_or_states_no_zone_is_accepted() {
         "# Rain is read at 06 UTC",
         "# Time series of the MET tower at KEY WEST",
         "# Moab, UT",
+        "# Messfeld der TU Berlin",
+        "# Mitteleuropäische Zeit",
         "# Wind in m/s",
     ] {
         let contents = format!("{line}\ntime,t\n2026-07-15 12:00,1\n");

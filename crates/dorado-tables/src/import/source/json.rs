@@ -45,7 +45,15 @@ pub fn read_rows(text: impl Read, sink: &mut dyn RowSink) -> anyhow::Result<()> 
         let line = &*replace_non_finite(line);
         let mut members = Vec::with_capacity(columns.names.len());
         match parse_object(line, "", 0, &mut members) {
-            _ if line.is_empty() || is_comment_line(line) => continue,
+            _ if line.is_empty() => continue,
+            _ if is_comment_line(line) => {
+                // A row that was commented out states nothing about the others.
+                if !line.ends_with('}') || !line.contains("\":") || columns.names.is_empty() {
+                    let text = line.trim_matches(|c| "#/*%;!` ".contains(c));
+                    sink.add_comment_row(vec![text.into()]);
+                }
+                continue;
+            }
             Err(error) if columns.names.is_empty() && error.is_eof() => {
                 return Err(error)
                     .context("expected one whole object on each line, as `jq -c` writes");

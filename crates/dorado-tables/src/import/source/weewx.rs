@@ -1,11 +1,11 @@
 //! The table `archive` of WeeWX's SQLite database. Each row names its unit system in `usUnits`.
 
-use std::path::Path;
+use std::{fs, path::Path};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use dorado_readings::{Label, Value};
 use jiff::Timestamp;
-use rusqlite::{Connection, OpenFlags, types::Value as SqlValue};
+use rusqlite::{Connection, OpenFlags, ffi::SQLITE_READONLY_ROLLBACK, types::Value as SqlValue};
 
 use super::{Cell, RowSink};
 use crate::import::row_units::{UNIT_SYSTEMS, find_weewx_units};
@@ -15,6 +15,36 @@ const BATCH_ROW_COUNT: usize = 1000;
 
 pub fn read_rows(path: &Path, sink: &mut dyn RowSink) -> anyhow::Result<()> {
     let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    let error = connection.execute_batch("PRAGMA schema_version").err();
+    let code = error.and_then(|error| Some(error.sqlite_error()?.extended_code.get()));
+    if code != Some(SQLITE_READONLY_ROLLBACK) {
+        return read_archive(&connection, sink);
+    }
+    // An import changes no input, so SQLite rolls the interrupted transaction back in a copy.
+    let directory = tempfile::tempdir()?;
+    let copy_path = directory.path().join("copy");
+    copy_with_journal(&path.canonicalize()?, &copy_path)
+        .context("cannot copy the SQLite file and its rollback journal to TMPDIR")?;
+    read_archive(&Connection::open(copy_path)?, sink)
+}
+
+/// Unlike `fs::copy`, it does not make the copy of a read-only file read-only.
+fn copy_with_journal(source: &Path, target: &Path) -> anyhow::Result<()> {
+    let [source_journal, target_journal] = [source, target].map(|path| {
+        let mut name = path.as_os_str().to_owned();
+        name.push("-journal");
+        name
+    });
+    let journal = fs::read(&source_journal)?;
+    std::io::copy(&mut fs::File::open(source)?, &mut fs::File::create(target)?)?;
+    ensure!(
+        fs::read(&source_journal).is_ok_and(|later| later == journal),
+        "another program has changed them: run the import again"
+    );
+    Ok(fs::write(target_journal, journal)?)
+}
+
+fn read_archive(connection: &Connection, sink: &mut dyn RowSink) -> anyhow::Result<()> {
     let query = format!(
         "SELECT rowid, dateTime, usUnits, * FROM archive WHERE rowid > ? ORDER BY rowid \
          LIMIT {BATCH_ROW_COUNT}"
@@ -25,7 +55,7 @@ pub fn read_rows(path: &Path, sink: &mut dyn RowSink) -> anyhow::Result<()> {
     // A column has a header for each of its units, as the system may change between rows.
     let mut headers = vec!["dateTime".to_owned()];
     let mut fields = Vec::new();
-    for (index, name) in (3..).zip(read_column_names(&connection)?.iter().map(String::as_str)) {
+    for (index, name) in (3..).zip(read_column_names(connection)?.iter().map(String::as_str)) {
         if !["dateTime", "usUnits"].contains(&name) {
             let header_indices = find_weewx_units(name).map(|unit| {
                 let header = Label::new(name, unit).to_string();

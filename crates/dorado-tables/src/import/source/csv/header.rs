@@ -15,6 +15,7 @@ use dorado_readings::{
 
 use super::{
     aligned::{Alignment, Spacing, get_cell, list_positions, split_line},
+    joined_names::{assign_names, check_joined_names},
     rows::{Dialect, Rows, is_decoration, is_unit_row, starts_with_digit, trim_unit},
     sample_row::{Row, join_words},
     shape::TableShape,
@@ -29,6 +30,7 @@ use crate::{
             is_month_name, is_quantity_name,
         },
         known_sources::identify_source,
+        months::parse_month,
         quote_text,
         source::{MAX_PREAMBLE_ROW_COUNT, is_comment},
         time_reader::{is_time, is_zone},
@@ -70,6 +72,9 @@ pub fn find_header(sample: &[u8], options: &ImportOptions) -> anyhow::Result<Hea
     let tables: Vec<(u8, Vec<Row>)> =
         separators.iter().map(|&separator| (separator, split_rows(&text, separator))).collect();
     if !options.column_names.is_empty() {
+        if may_be_aligned && let Some(header) = align_named_columns(&lines, options) {
+            return Ok(header);
+        }
         let header = match name_delimited_columns(&tables, options) {
             Some((header, true)) => Some(header),
             other => (may_be_aligned.then(|| name_aligned_columns(&lines, options)).flatten())
@@ -84,6 +89,7 @@ pub fn find_header(sample: &[u8], options: &ImportOptions) -> anyhow::Result<Hea
     let header = match find_delimited_header(&tables, options) {
         Some((header, true)) => Some(header),
         other => (may_be_aligned.then(|| find_aligned_header(&lines, options)).flatten())
+            .transpose()?
             .or(other.map(|(header, _)| header)),
     };
     let header = header.map(|mut header| {
@@ -206,6 +212,7 @@ fn matches_header(row: &Row, header: &Row, time_index: usize) -> bool {
 /// Returns true for a time, and for a number such as a year.
 fn may_be_time(text: &str) -> bool {
     TimeOptions::from_utc().parse_time(text) != Err(TimeError::Invalid)
+        || parse_month(text).is_some()
 }
 
 /// Returns the header, and true if a row with a time follows it.
@@ -234,13 +241,11 @@ fn find_delimited_header(
     Some((header, position != usize::MAX))
 }
 
-/// Tries each spacing of the header with each spacing of the rows, until their widths agree.
-fn find_aligned_header(lines: &[&str], options: &ImportOptions) -> Option<Header> {
-    let spacings = [Spacing::Words, Spacing::WordsAndTimestamps, Spacing::Wide];
-    let tables = spacings.map(|spacing| split_aligned_rows(lines, spacing));
-    let mut header_tables = [Spacing::Wide, Spacing::Words].map(|s| split_aligned_rows(lines, s));
+/// Returns the rows as candidates for a header.
+fn split_header_rows(lines: &[&str], spacing: Spacing) -> Vec<Row> {
+    let mut rows = split_aligned_rows(lines, spacing);
     // A header may be written as a comment. An indented `%` is the unit of its column.
-    for row in header_tables.iter_mut().flatten() {
+    for row in &mut rows {
         let is_indented = row.positions.first().is_some_and(|position| position.start > 0);
         let markers = if is_indented { &['#'][..] } else { &['#', '%'] };
         if let Some(name) = row.cells[0].strip_prefix(markers).map(str::trim_start) {
@@ -249,6 +254,42 @@ fn find_aligned_header(lines: &[&str], options: &ImportOptions) -> Option<Header
             row.cells = name.into_iter().chain(row.cells.iter().skip(1)).collect();
         }
     }
+    rows
+}
+
+/// Fails if one name of the header may be two.
+fn find_aligned_header(lines: &[&str], options: &ImportOptions) -> Option<anyhow::Result<Header>> {
+    let header_tables = [Spacing::Wide, Spacing::Words].map(|s| split_header_rows(lines, s));
+    let (rows, index, alignment) = align_header(lines, &header_tables, options)?;
+    let time_indices = find_time_columns(&decode_names(&rows[index].cells), options)?;
+    let data_lines = Vec::from_iter(select_data_lines(&lines[index + 1..]));
+    match check_joined_names(&rows[index], &time_indices, &data_lines) {
+        Ok(()) => merge_rows(rows, index, Dialect::Aligned(alignment), options).map(Ok),
+        Err(error) => Some(Err(error)),
+    }
+}
+
+/// Returns the header whose words are those of `--columns`, which then only shows where each name ends.
+fn align_named_columns(lines: &[&str], options: &ImportOptions) -> Option<Header> {
+    let mut header_tables = [split_header_rows(lines, Spacing::Words)];
+    let [rows] = &mut header_tables;
+    let (named_index, header) = (rows.iter().enumerate())
+        .find_map(|(index, row)| Some((index, assign_names(row, &options.column_names)?)))?;
+    rows[named_index] = header;
+    let (rows, index, alignment) =
+        align_header(lines, &header_tables, options).filter(|found| found.1 == named_index)?;
+    merge_rows(rows, index, Dialect::Aligned(alignment), options)
+}
+
+/// Tries each of `header_tables` with each spacing of the rows, until their widths agree. Returns that table, and
+/// the index of its header.
+fn align_header<'a>(
+    lines: &[&str],
+    header_tables: &'a [Vec<Row>],
+    options: &ImportOptions,
+) -> Option<(&'a [Row], usize, Alignment)> {
+    let spacings = [Spacing::Words, Spacing::WordsAndTimestamps, Spacing::Wide];
+    let tables = spacings.map(|spacing| split_aligned_rows(lines, spacing));
     let is_delimited = |line: &str| {
         options.separator.is_none() && line.bytes().any(|byte| SEPARATORS.contains(&byte))
     };
@@ -271,24 +312,20 @@ fn find_aligned_header(lines: &[&str], options: &ImportOptions) -> Option<Header
                 &header.positions,
                 has_joined_names,
             );
-            return merge_rows(header_rows, index, Dialect::Aligned(alignment), options);
+            return Some((header_rows, index, alignment));
         }
         // Without a complete row, each value must lie below its name.
         let data_lines = select_data_lines(&lines[index + 1..]).take(MAX_INCOMPLETE_ROW_COUNT);
         let data_lines: Vec<&str> = data_lines.collect();
         for header_rows in header_tables.iter().filter(|_| !data_lines.is_empty()) {
             let header = &header_rows[index];
-            let Some((time_indices, _)) =
-                examine_header(header, options).filter(|_| !joins_names(header))
-            else {
-                continue;
-            };
+            let Some((time_indices, _)) = examine_header(header, options) else { continue };
             let alignment =
                 Alignment::from_header(header.positions.clone(), select_spacing(&time_indices));
             let has_time =
                 |cells: Vec<&str>| cells.get(time_indices[0]).is_some_and(|c| may_be_time(c));
             if data_lines.iter().all(|line| alignment.arrange_cells(line).is_some_and(has_time)) {
-                return merge_rows(header_rows, index, Dialect::Aligned(alignment), options);
+                return Some((header_rows, index, alignment));
             }
         }
     }
@@ -304,7 +341,7 @@ fn rank_spacing(
     spacing: Spacing,
     options: &ImportOptions,
 ) -> Option<(usize, Reverse<usize>)> {
-    let (time_indices, _) = examine_header(header, options).filter(|_| !joins_names(header))?;
+    let (time_indices, _) = examine_header(header, options)?;
     let is_complete = |row: &&Row| {
         matches_header(row, header, time_indices[0]) && !splits_timestamp(row, &time_indices)
     };
@@ -445,7 +482,7 @@ fn merge_rows(
 }
 
 /// Returns true if `cell` is a unit that cannot be the name of a statistic.
-fn is_unambiguous_unit(cell: &str) -> bool {
+pub fn is_unambiguous_unit(cell: &str) -> bool {
     let unit = trim_unit(cell);
     let is_statistic = ["min", "std"].iter().any(|name| unit.eq_ignore_ascii_case(name));
     is_unit(unit) && (!is_statistic || cell.starts_with('['))
@@ -548,10 +585,4 @@ fn create_header(dialect: Dialect, names: &[String], column_count: usize) -> Hea
         undecided_unit_name: None,
         has_unaligned_names: false,
     }
-}
-
-/// Returns true if a cell of an aligned `header` names several quantities, as `wind rain` does.
-fn joins_names(header: &Row) -> bool {
-    let is_name = |word: &str| word.len() > 1 && is_quantity_name(word);
-    header.cells.iter().any(|cell| cell.contains(' ') && cell.split(' ').all(is_name))
 }

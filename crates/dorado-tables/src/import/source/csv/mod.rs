@@ -2,6 +2,7 @@
 
 mod aligned;
 mod header;
+mod joined_names;
 mod lines;
 mod rows;
 mod sample_row;
@@ -68,7 +69,9 @@ pub fn read_rows(
                 find_time_columns(&decode_names(record), options).unwrap_or_default();
         }
     }
-    let starts_with_station = matches!(find_station_column(&names, options), Ok(Some(0)));
+    let station_index = find_station_column(&names, options).ok().flatten();
+    let starts_with_station = station_index == Some(0);
+    let key_indices = Vec::from_iter(time_indices.iter().copied().chain(station_index));
     let normalized_names = normalize_names(names.iter().map(String::as_str));
     let named_count = names.iter().rposition(|name| !name.is_empty()).map_or(0, |index| index + 1);
     // The blank cells of an aligned row may be anywhere, also before a column without a name.
@@ -193,6 +196,7 @@ pub fn read_rows(
             (shape.find_expected_width(record, named_count, names.len())).filter(|width| {
                 separator != b' '
                     && cell_count >= named_count
+                    && !is_empty_reading(record, &key_indices)
                     && (cell_count > *width || !options.allows_short_rows)
             });
         if (names.len()..cell_count).any(|index| !record[index].trim().is_empty()) {
@@ -218,6 +222,13 @@ pub fn read_rows(
     }
     footer_lines.into_iter().for_each(|(line, label)| sink.skip_note(line, label));
     marked_row_check.check_file(options)
+}
+
+/// Returns true if only the first cells have text, and they are all at `key_indices`. Then no value can be in
+/// another's column, whatever the number of separators.
+fn is_empty_reading(record: &StringRecord, key_indices: &[usize]) -> bool {
+    let is_key = |index: usize| index < key_indices.len() && key_indices.contains(&index);
+    record.iter().enumerate().all(|(index, cell)| cell.trim().is_empty() != is_key(index))
 }
 
 /// Returns the cells after the last NUL byte, which a logger may have appended after a power cut.
