@@ -15,6 +15,7 @@ Peak resident memory of one peer with a full spool (a file of 53 MB), in one run
 | A restart | 162 MB | 117 MB |
 | That and `dorado leave` | 308 MB | 121 MB |
 
-The peak while it fills is not traced. The uploads themselves stay in memory, and take about 80 MB.
+The uploads themselves stay in memory. The 175 MB were not reproduced later: with 28 fields in each upload and no network, a release build grew by 82 MB of anonymous memory for 56,753 uploads.
+Their values and tokens kept the spare capacity of their encoders. Exact copies lowered that from 1.48 to 1.37 KB for each upload, in one run each.
 
 **Test.** `peer_keeps_no_copy_of_its_spool_file_in_memory`.

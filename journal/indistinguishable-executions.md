@@ -134,4 +134,13 @@ In B, the peer stores its upload, that is deleted and purged, and the spool retu
 are equal. A is an ordinary restart during an outage, and must store the reading, so B stores it too.
 
 - **Refuted in part** by an independent reviewer, a model: the first version of this argument also covered a tombstone that still exists. Such an upload is now set aside.
-- *The file's inode and times* reveal a copy, but not a snapshot. *A position of the spool in the store* would reveal a rollback of the spool alone. It was not built, because the spool must work while the store is full or has failed.
+- **Refuted** for a spool that alone is rolled back: [the store now has its position](bug-restored-spool-undoes-delete.md). The argument still holds if the store could record nothing since t.
+
+## A lost reply to an upload
+
+`retry_without_a_time_is_stored_once_although_its_200_was_lost`. The premise is that equal consecutive readings are stored, as on a calm night. The peer stores an upload with `dateutc=now`, and sends 200.
+In A the console receives it, and sends an equal reading 10 s later. In B the reply is lost, and the console repeats its upload 10 s later. The protocol has no request id, so the peer
+receives the same bytes. A crash just before the reply is written to the socket, and one just after it, leave the same disk, so that is a case of B.
+
+A further record after the reply would narrow the crash to microseconds, but a power cut loses it, and the peer would then have to set an ordinary reading aside. Taking the upload for a retry
+loses A's reading, which [was a bug](bug-upload-after-restart-taken-for-retry.md). So B has a second row, with the values that the console sent and the time at which it sent them.

@@ -35,6 +35,7 @@ mod recovery;
 mod recovery_results;
 mod ring;
 mod rpc;
+mod spool_positions;
 #[cfg(test)]
 mod stored_records;
 mod supervisor;

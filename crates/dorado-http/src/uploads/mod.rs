@@ -247,12 +247,13 @@ impl Uploads {
         }
         create_reading_key(&station, time)
             .map_err(|error| Refusal::Invalid(StatusCode::BAD_REQUEST, error.to_string()))?;
+        // The spool keeps these strings, so they are copies without spare capacity.
         let upload = Upload {
             station,
-            token,
+            token: token.as_str().into(),
             unix_time_ms: time.as_nanosecond().div_euclid(1_000_000) as i64,
             is_arrival_time: sent_time.is_none(),
-            value: String::from_utf8(reading.encode()).expect("a stored reading is JSON"),
+            value: str::from_utf8(&reading.encode()).expect("a stored reading is JSON").to_owned(),
         };
         self.spool_and_write(upload, &form).await
     }

@@ -3,6 +3,7 @@
 //! An attempt is on disk before it is sent, and an acknowledgement before the console learns of it.
 //! So the replay after a crash undoes no delete: it discards the upload, or sets it aside if in doubt. If the
 //! disk fails, the uploads that the file may contain wait for it, and later ones are written from memory.
+//! The peer's store has the number of attempts, so a file from a backup counts as attempted.
 //! A file that cannot be read is never replaced. It is renamed, and is a spool of its own once it is readable.
 
 use std::{
@@ -26,7 +27,7 @@ use tokio::{
 
 use super::{
     key_selection::{Attempt, UploadHistory},
-    spool_file::{Record, append_records, read_records, replace_records},
+    spool_file::{Record, SpoolPosition, append_records, read_records, replace_records},
     spool_state::{FileUpdate, SpoolEntry, SpoolState},
     undecided::UndecidedFile,
     unreadable::{list_unreadable_spools, rename_unreadable_spool},
@@ -46,6 +47,9 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The longest interval between two reads of an unreadable file.
 const MAX_READ_INTERVAL: Duration = Duration::from_secs(300);
+
+/// The ids from this one on are those of renamed files without a position, and derive from their names.
+const FIRST_DERIVED_SPOOL_ID: u64 = 1 << 63;
 
 /// Where uploads wait for their acknowledgement.
 #[derive(Clone, Debug)]
@@ -80,6 +84,8 @@ pub struct Spool {
     node: Node,
     state: Mutex<SpoolState>,
     options: SpoolOptions,
+    /// The highest attempt count that the store has been given.
+    saved_attempt_count: Mutex<u64>,
     /// True while the file at the spool's path is one that could not be read.
     needs_rename: AtomicBool,
     /// Locked during each update of a file. All spools of a directory share it.
@@ -95,13 +101,26 @@ impl Spool {
         let state = state.expect("loading does not panic").inspect_err(|error| {
             tracing::error!(%error, "cannot read {}; starting a new spool", options.path.display());
         });
-        Arc::new(Spool {
+        let needs_rename = state.is_err();
+        let mut state = state.unwrap_or_else(|_| SpoolState::new([], max_disk_bytes));
+        let saved_counts = node.list_spool_positions();
+        let last_id =
+            saved_counts.range(..FIRST_DERIVED_SPOOL_ID).next_back().map_or(0, |(id, _)| *id);
+        // Uploads without a position are from before the first one was saved.
+        let spool_id = if state.is_empty() { last_id + u64::from(needs_rename) } else { 0 };
+        state.check_position(&saved_counts, spool_id);
+        let spool = Arc::new(Spool {
             node,
-            needs_rename: state.is_err().into(),
-            state: state.unwrap_or_else(|_| SpoolState::new([], max_disk_bytes)).into(),
+            needs_rename: needs_rename.into(),
+            state: state.into(),
+            saved_attempt_count: 0.into(),
             undecided_file: Arc::new(UndecidedFile::new(&options.path).into()),
             options,
-        })
+        });
+        if needs_rename {
+            spool.save_position(SpoolPosition { spool_id, attempt_count: 0 }).await;
+        }
+        spool
     }
 
     /// Stores the uploads of each file that a start could not read, as soon as it is readable.
@@ -117,11 +136,18 @@ impl Spool {
     /// The file records its own attempts, so no crash leaves an upload in two spools.
     async fn replay_unreadable_file(&self, path: PathBuf) {
         let max_disk_bytes = self.options.max_disk_bytes;
-        let state = retry_file_operation(&path, move |path| load_state(path, max_disk_bytes)).await;
+        let mut state =
+            retry_file_operation(&path, move |path| load_state(path, max_disk_bytes)).await;
+        let name_hash = blake3::hash(path.file_name().unwrap_or_default().as_encoded_bytes());
+        let derived_id =
+            u64::from_be_bytes(*name_hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
+        state
+            .check_position(&self.node.list_spool_positions(), derived_id | FIRST_DERIVED_SPOOL_ID);
         let spool = Arc::new(Spool {
             node: self.node.clone(),
             state: state.into(),
             options: SpoolOptions { path, max_disk_bytes },
+            saved_attempt_count: 0.into(),
             needs_rename: false.into(),
             undecided_file: self.undecided_file.clone(),
         });
@@ -245,18 +271,33 @@ impl Spool {
     /// Fails if the file may have the upload without `attempt`. After a restart, that upload would
     /// count as never written, and would undo a delete.
     async fn save_attempt(self: &Arc<Self>, id: u64, attempt: Attempt) -> Result<(), UploadError> {
-        self.state.lock().apply_record(Record::Attempted { id, attempt });
+        let position = self.state.lock().add_attempt(id, attempt);
         let is_outdated = || self.state.lock().may_file_lack_attempt(id);
         // An update that starts later includes the attempt, and one that fails may add nothing.
         let was_outdated = is_outdated();
         match self.flush_records().await {
-            Ok(()) => self.state.lock().mark_attempt_saved(id),
+            Ok(()) => {
+                self.state.lock().mark_attempt_saved(id);
+                self.save_position(position).await;
+            }
             Err(error) if was_outdated && is_outdated() => {
                 return Err(UploadError::Unrecorded(error.to_string()));
             }
             Err(error) => tracing::warn!(%error, "cannot write the upload spool"),
         }
         Ok(())
+    }
+
+    /// Gives the store `position`, which the file has. A full or failed store stops no upload.
+    async fn save_position(&self, SpoolPosition { spool_id, attempt_count }: SpoolPosition) {
+        let sync = {
+            let mut saved_count = self.saved_attempt_count.lock();
+            *saved_count = attempt_count.max(*saved_count);
+            self.node.save_spool_position(spool_id, *saved_count)
+        };
+        if timeout(FLUSH_TIMEOUT, sync).await != Ok(true) {
+            tracing::debug!("cannot save the position of the upload spool in the store");
+        }
     }
 
     /// Gives the row a time that no other reading has, so that an import replaces none. Prefers `offset_ms`.

@@ -18,6 +18,16 @@ use super::{key_selection::Attempt, writer::Upload};
 pub const FORMAT_VERSION: u32 = 1;
 const CHECKSUM_DIGIT_COUNT: usize = 16;
 
+/// How far a spool has come. The peer's store has a copy, which a file from a backup has not reached.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SpoolPosition {
+    /// It changes when an unreadable file is renamed, and goes on as a spool of its own.
+    #[serde(rename = "id")]
+    pub spool_id: u64,
+    #[serde(rename = "count")]
+    pub attempt_count: u64,
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Record {
@@ -28,10 +38,14 @@ pub enum Record {
         /// [`dorado_node::Node::get_restore_rank`] at the arrival.
         #[serde(skip_serializing_if = "Option::is_none")]
         restore_rank: Option<u64>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        position: Option<SpoolPosition>,
     },
     Attempted {
         id: u64,
         attempt: Attempt,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        position: Option<SpoolPosition>,
     },
     Acknowledged {
         id: u64,
@@ -122,6 +136,8 @@ mod tests {
         assert_eq!(reencode_file(VERSION_1).unwrap(), VERSION_1.trim_end());
         let extended = include_str!("../../tests/formats/spool-1-counters.txt");
         assert_eq!(reencode_file(extended).unwrap(), extended.trim_end());
+        let positioned = include_str!("../../tests/formats/spool-1-positions.txt");
+        assert_eq!(reencode_file(positioned).unwrap(), positioned.trim_end());
     }
 
     #[test]

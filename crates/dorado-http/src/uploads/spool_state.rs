@@ -10,7 +10,7 @@ use std::{
 
 use super::{
     key_selection::Attempt,
-    spool_file::{FORMAT_VERSION, Record, encode_record},
+    spool_file::{FORMAT_VERSION, Record, SpoolPosition, encode_record},
     writer::{Upload, UploadError},
 };
 
@@ -18,6 +18,8 @@ use super::{
 const COMPACTION_SLACK_BYTES: usize = 64 << 10;
 /// An upper bound of an entry's `Attempted` and `Acknowledged` records.
 const PROGRESS_RECORD_BYTES: usize = 220;
+/// An upper bound of a position in a record.
+const POSITION_BYTES: usize = 68;
 
 /// An upload in the spool.
 #[derive(Clone)]
@@ -40,7 +42,12 @@ pub struct SpoolEntry {
 
 impl SpoolEntry {
     fn new(id: u64, upload: Arc<Upload>, restore_rank: Option<u64>) -> SpoolEntry {
-        let record = encode_record(&Record::Added { id, upload: upload.clone(), restore_rank });
+        let record = encode_record(&Record::Added {
+            id,
+            upload: upload.clone(),
+            restore_rank,
+            position: None,
+        });
         SpoolEntry {
             id,
             upload,
@@ -57,15 +64,23 @@ impl SpoolEntry {
 
     /// Without `is_retryable`, the records fix the upload's time. The later upload that has ended the retries may
     /// have no record any more.
-    fn list_records(&self, is_retryable: bool) -> impl Iterator<Item = Record> {
+    fn list_records(
+        &self,
+        is_retryable: bool,
+        position: Option<SpoolPosition>,
+    ) -> impl Iterator<Item = Record> {
         let upload = match self.upload.is_arrival_time && !is_retryable {
             true => Arc::new(Upload { is_arrival_time: false, ..(*self.upload).clone() }),
             false => self.upload.clone(),
         };
         let id = self.id;
-        [Record::Added { id, upload, restore_rank: self.restore_rank }]
+        [Record::Added { id, upload, restore_rank: self.restore_rank, position }]
             .into_iter()
-            .chain(self.last_attempt.clone().map(|attempt| Record::Attempted { id, attempt }))
+            .chain(self.last_attempt.clone().map(|attempt| Record::Attempted {
+                id,
+                attempt,
+                position: None,
+            }))
             .chain(self.is_acknowledged.then_some(Record::Acknowledged { id }))
     }
 }
@@ -100,6 +115,8 @@ pub struct SpoolState {
     /// The time and the id of each unacknowledged entry.
     pending_times: BTreeSet<(i64, u64)>,
     next_id: u64,
+    /// `None` if no record has one, as in a file of an earlier release.
+    position: Option<SpoolPosition>,
     /// The file has no entry from this id on. The second is the same before the last update.
     file_end_id: u64,
     previous_file_end_id: u64,
@@ -121,6 +138,34 @@ impl SpoolState {
         }
         state.file_end_id = state.next_id;
         state
+    }
+
+    /// Compares the loaded records with the `saved_counts` of the store, by spool id. Records without a position
+    /// belong to `default_id`. If they are from a backup, each entry may lack an attempt.
+    pub fn check_position(&mut self, saved_counts: &BTreeMap<u64, u64>, default_id: u64) {
+        let position =
+            (self.position).get_or_insert(SpoolPosition { spool_id: default_id, attempt_count: 0 });
+        let saved_count = saved_counts.get(&position.spool_id).copied().unwrap_or(0);
+        if position.attempt_count < saved_count {
+            // The first update replaces the file, so both changes become durable together.
+            position.attempt_count = saved_count;
+            self.entries.values_mut().for_each(|entry| entry.restore_rank = None);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// Records `attempt`, and returns the position that the next update makes durable.
+    pub fn add_attempt(&mut self, id: u64, attempt: Attempt) -> SpoolPosition {
+        let mut position = self.position.unwrap_or_default();
+        if self.entries.get(&id).is_some_and(|entry| entry.last_attempt.as_ref() != Some(&attempt))
+        {
+            position.attempt_count += 1;
+            self.apply_record(Record::Attempted { id, attempt, position: Some(position) });
+        }
+        position
     }
 
     /// Returns the entry of which `upload` is a retry, or else a new one. If the spool is full, it
@@ -149,7 +194,12 @@ impl SpoolState {
             }
             return entry;
         }
-        self.apply_record(Record::Added { id: entry.id, upload, restore_rank });
+        self.apply_record(Record::Added {
+            id: entry.id,
+            upload,
+            restore_rank,
+            position: self.position,
+        });
         self.entries[&entry.id].clone()
     }
 
@@ -172,7 +222,8 @@ impl SpoolState {
     fn update_entries(&mut self, record: Record) -> Option<bool> {
         match record {
             Record::FormatVersion(_) => return Some(false),
-            Record::Added { id, upload, restore_rank } => {
+            Record::Added { id, upload, restore_rank, position } => {
+                self.position = self.position.max(position);
                 self.next_id = self.next_id.max(id + 1);
                 let last_id = self.ids.entry(RetryKey::new(&upload)).or_insert(id);
                 *last_id = id.max(*last_id);
@@ -181,11 +232,10 @@ impl SpoolState {
                 self.reserved_bytes += entry.reserved_bytes;
                 self.entries.insert(id, entry);
             }
-            Record::Attempted { id, attempt } => {
+            Record::Attempted { id, attempt, position } => {
+                self.position = self.position.max(position);
                 let entry = self.entries.get_mut(&id)?;
-                let is_new = entry.last_attempt.replace(attempt.clone()) != Some(attempt);
-                entry.is_attempt_saved &= !is_new;
-                return Some(is_new);
+                (entry.last_attempt, entry.is_attempt_saved) = (Some(attempt), false);
             }
             Record::Acknowledged { id } => {
                 let entry = self.entries.get_mut(&id)?;
@@ -219,7 +269,7 @@ impl SpoolState {
         let (id, upload, restore_rank) = (entry.id, entry.upload.clone(), entry.restore_rank);
         self.unwritten_records = None;
         if !self.contains_entry(id) {
-            self.apply_record(Record::Added { id, upload, restore_rank });
+            self.apply_record(Record::Added { id, upload, restore_rank, position: self.position });
             self.apply_record(Record::Acknowledged { id });
         }
     }
@@ -246,9 +296,12 @@ impl SpoolState {
             return (!records.is_empty()).then_some(FileUpdate::Append(records));
         }
         let header = Record::FormatVersion(FORMAT_VERSION);
-        self.file_bytes = encode_record(&header).len() + self.reserved_bytes;
-        let records = self.entries.values().flat_map(|entry| {
-            entry.list_records(self.ids.get(&RetryKey::new(&entry.upload)) == Some(&entry.id))
+        self.file_bytes = encode_record(&header).len() + 2 * POSITION_BYTES + self.reserved_bytes;
+        let records = self.entries.values().enumerate().flat_map(|(index, entry)| {
+            // One corrupt record does not lose the position.
+            let position = self.position.filter(|_| index == 0 || index + 1 == self.entries.len());
+            let is_retryable = self.ids.get(&RetryKey::new(&entry.upload)) == Some(&entry.id);
+            entry.list_records(is_retryable, position)
         });
         Some(FileUpdate::Replace([header].into_iter().chain(records).collect()))
     }

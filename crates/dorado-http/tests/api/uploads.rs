@@ -413,11 +413,34 @@ async fn replay_undoes_no_delete_after_an_unrecognized_restore() {
     assert_restored_spool_keeps_reading_deleted(async |_, _| {}).await;
 }
 
-/// The spool and the key are the same after a restart in an outage, if the range has ever purged a tombstone.
+/// Only the position in the store differs from a restart in an outage, if the range has ever purged a tombstone.
 #[tokio::test]
-#[should_panic(expected = "the replay has stored a deleted reading")]
 async fn replay_undoes_no_purged_delete_after_an_unrecognized_restore() {
     assert_restored_spool_keeps_reading_deleted(wait_for_purge).await;
+}
+
+/// The first file is current, so its unattempted upload is stored. The second is a backup of the first.
+#[tokio::test]
+async fn renamed_spool_is_compared_with_its_own_position() {
+    let fixture = Fixture::start().await;
+    let client = fixture.cluster.get_client(0);
+    let key = "8812/2020-01-01T00:00:00.000Z";
+    let delete_and_purge = async || {
+        client.delete(key).await.unwrap();
+        wait_for_purge(&client, key).await;
+    };
+    client.put(key, "earlier").await.unwrap();
+    delete_and_purge().await;
+    fixture.assert_reply(UNTIMED_UPDATE, "", 200, "success").await;
+    for expected_count in [2, 1] {
+        let directory = TempDir::new().unwrap();
+        let path = directory.path().join("spool-2.unreadable-1");
+        std::fs::write(&path, format_spool(&fixture, &[("8812", 0, 1)])).unwrap();
+        start_listener(&fixture.cluster, &directory, 2).await;
+        wait_until("the file is removed", async || !path.exists()).await;
+        assert_eq!(fixture.list_records().await.len(), expected_count);
+        delete_and_purge().await;
+    }
 }
 
 async fn assert_restored_spool_keeps_reading_deleted(
@@ -491,6 +514,17 @@ async fn upload_after_a_restart_is_no_retry_of_one_that_got_200() {
     tokio::time::sleep(Duration::from_millis(10)).await;
     assert_eq!(send_request(&console, UNTIMED_UPDATE, "").await.status, 200);
     assert_eq!(fixture.list_records().await.len(), 2);
+}
+
+/// The peer has the same inputs if the reply has arrived, and the next reading is equal.
+#[tokio::test]
+#[should_panic(expected = "the retry is stored again")]
+async fn retry_without_a_time_is_stored_once_although_its_200_was_lost() {
+    let fixture = Fixture::start().await;
+    fixture.assert_reply(UNTIMED_UPDATE, "", 200, "success").await;
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    fixture.assert_reply(UNTIMED_UPDATE, "", 200, "success").await;
+    assert_eq!(fixture.list_records().await.len(), 1, "the retry is stored again");
 }
 
 #[tokio::test]
