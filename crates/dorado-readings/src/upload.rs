@@ -39,20 +39,11 @@ const MEASUREMENT_PREFIXES: [&str; 14] = [
     "visibility",
     "wind",
 ];
-/// The name for [`UploadForm::remove_fields`] that selects every indoor field.
-const INDOOR_GROUP: &str = "indoor";
-/// The indoor fields whose names neither contain `indoor` nor a part `_in`. In `baromin`, `in` is a unit.
-const INDOOR_NAMES: [&str; 9] = [
-    "tempinf",
-    "tempinc",
-    "humidityin",
-    "dewpointin",
-    "dewptinf",
-    "feelslikein",
-    "co2in",
-    "co2in_24h",
-    "battin",
-];
+/// The quantities that are indoors with `in` before or after their names, as in `inTemp` and `tempinf`.
+const INDOOR_QUANTITIES: &str = "temp tem temperature hum humi humidity dew dewpt dewpoint feelslike \
+                                 heat heatindex vpd batt batt_25";
+/// After these, `in` is a unit.
+const INCH_QUANTITIES: [&str; 7] = ["rain", "precip", "snow", "hail", "baro", "depth", "evap"];
 /// A shorter secret may occur in a field by chance.
 const MIN_DISTINCTIVE_SECRET_BYTES: usize = 8;
 
@@ -65,6 +56,9 @@ pub struct UploadForm<'a> {
 }
 
 impl<'a> UploadForm<'a> {
+    /// The name for [`UploadForm::remove_fields`] that selects every indoor field.
+    pub const INDOOR_GROUP: &'static str = "indoor";
+
     /// Adds the parameters of a query or of a form-encoded body.
     pub fn add_parameters(&mut self, encoded: &'a [u8]) {
         self.parameters
@@ -113,7 +107,7 @@ impl<'a> UploadForm<'a> {
             let name = normalize_name(sent_name);
             let is_repeated = !seen_names.insert(sent_name.trim().to_owned());
             let is_selected = |name: &str| {
-                names.contains(name) || names.contains(INDOOR_GROUP) && is_indoor_name(name)
+                names.contains(name) || names.contains(Self::INDOOR_GROUP) && is_indoor_name(name)
             };
             is_field_name(sent_name)
                 && (is_selected(&name)
@@ -213,10 +207,19 @@ fn normalize_name(label: &str) -> String {
     Label::from_header(label).get_name().to_ascii_lowercase().replace([' ', '-'], "_")
 }
 
+/// Ecowitt's and Ambient Weather's air quality monitors are for rooms. Their fields have `co2` or `aqin`.
 fn is_indoor_name(name: &str) -> bool {
-    name.contains(INDOOR_GROUP)
-        || name.split('_').skip(1).any(|part| part == "in")
-        || INDOOR_NAMES.contains(&name)
+    let is_quantity = |text: &str| INDOOR_QUANTITIES.split(' ').any(|quantity| quantity == text);
+    let stem = name.trim_end_matches(|c: char| c.is_ascii_digit());
+    let mut stems = [Some(stem), stem.strip_suffix(['f', 'c'])].into_iter().flatten();
+    let has_affix = stems.any(|stem| {
+        let prefixed = stem.strip_prefix("in").map(|rest| rest.trim_start_matches('_'));
+        prefixed.is_some_and(is_quantity) || stem.strip_suffix("in").is_some_and(is_quantity)
+    });
+    let is_in_inches = INCH_QUANTITIES.iter().any(|quantity| name.contains(quantity));
+    has_affix
+        || ["indoor", "inside", "co2", "aqin"].iter().any(|part| name.contains(part))
+        || !is_in_inches && name.split('_').skip(1).any(|part| part == "in")
 }
 
 fn is_measurement(name: &str) -> bool {

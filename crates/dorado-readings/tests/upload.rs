@@ -111,6 +111,24 @@ fn field_is_omitted_by_each_name_that_an_answer_shows() {
 }
 
 #[test]
+fn indoor_group_has_the_indoor_fields_of_each_protocol_and_no_others() {
+    let indoor_names = "indoortempf indoortempc indoorhumidity indoordewptf tempinf tempinc humidityin co2in \
+        co2in_24h co2 co2_24h tf_co2 humi_co2 pm25_co2 pm10_24h_co2 feelsLikein dewPointin battin batt_25in \
+        pm25_in pm25_in_24h pm_in_temp_aqin aqi_pm25_aqin inTemp inHumidity inDewpoint intem inhum in_temp \
+        tempin humin insideTemp";
+    let outdoor_names = "tempf humidity baromin baromrelin rainin dailyrainin rain_in baro_in tempmin \
+        heatindex windchillf temp2f soiltempf pm25 pm25_ch1 interval winddir solarradiation";
+    let names = indoor_names.split(' ').chain(outdoor_names.split(' '));
+    let encoded = String::from_iter(names.map(|name| format!("{name}=1&")));
+    let mut form = parse_form(&encoded);
+    form.remove_fields(&[UploadForm::INDOOR_GROUP.into()]);
+    assert_eq!(
+        Vec::from_iter(form.list_parameters().map(|(name, _)| name)).join(" "),
+        outdoor_names
+    );
+}
+
+#[test]
 fn omitted_field_still_determines_the_unit_of_another() {
     let mut form = parse_form("stationtype=AMBWeatherPro&hourlyrainin=1");
     form.remove_fields(&["stationtype".into()]);

@@ -263,8 +263,11 @@ async fn omitted_fields_apply_to_every_login_and_a_new_secret_keeps_its_own_opti
             format!("{} {}", login["omitted_fields"], login["forward_host"]).replace('"', "")
         }))
     };
-    add_login("--passkey-file passkey --omit-field temp1f --forward http://127.0.0.1/").await;
-    assert_eq!(add_login("").await, ["[temp1f] 127.0.0.1", "[temp1f] null"]);
+    add_login(
+        "--passkey-file passkey --share-indoor --omit-field temp1f --forward http://127.0.0.1/",
+    )
+    .await;
+    assert_eq!(add_login("--share-indoor").await, ["[temp1f] 127.0.0.1", "[temp1f] null"]);
     let expected = ["[temp1f,indoor] 127.0.0.1", "[indoor] 127.0.0.2"];
     for flags in
         ["--omit-field indoor --forward http://127.0.0.2/", "", "--passkey-file new-passkey"]
@@ -272,6 +275,31 @@ async fn omitted_fields_apply_to_every_login_and_a_new_secret_keeps_its_own_opti
         assert_eq!(add_login(flags).await, expected, "{flags}");
     }
     sandbox.run_dorado("login add 8812 --omit-field dateutc").await.assert_exit(2, "is no field");
+}
+
+#[tokio::test]
+async fn new_login_omits_indoor_fields_and_an_existing_one_keeps_its_setting() {
+    let sandbox = Sandbox::new();
+    sandbox.run_dorado("network create").await.assert_success();
+    std::fs::write(sandbox.get_path("passkey"), PASSKEY).unwrap();
+    let (omitted, shared) = ("Indoor fields are omitted", "can read its indoor fields");
+    // The passkey's login is listed first.
+    for (flags, message, expected) in [
+        ("", omitted, "[indoor]"),
+        ("--omit-field uv", omitted, "[uv,indoor]"),
+        ("--share-indoor", shared, "[uv]"),
+        ("", shared, "[uv]"),
+        ("--passkey-file passkey", omitted, "[uv,indoor][uv]"),
+    ] {
+        sandbox.run_dorado(&format!("login add 8812 {flags}")).await.assert_exit(0, message);
+        let listing = sandbox.run_dorado("login list").await.assert_success();
+        let names = listing.lines().map(|line| {
+            serde_json::from_str::<serde_json::Value>(line).unwrap()["omitted_fields"].to_string()
+        });
+        assert_eq!(String::from_iter(names).replace('"', ""), expected, "{flags}");
+    }
+    let output = sandbox.run_dorado("login add 8812 --share-indoor --omit-field Indoor").await;
+    output.assert_exit(2, "contradicts");
 }
 
 /// Answers the next request to the nonblocking `service` with 200 and `body`, and returns its first line.

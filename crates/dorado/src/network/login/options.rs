@@ -18,9 +18,12 @@ pub struct OptionArguments {
     #[arg(long, value_name = "URL")]
     forward: Option<String>,
     /// Neither store nor forward the field NAME, or with `indoor` any indoor field, from any login of
-    /// the station. May be repeated
+    /// the station. May be repeated. A new login omits indoor fields without this flag
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     omit_field: Option<Vec<String>>,
+    /// Store and forward this login's indoor fields, which can show when someone is at home
+    #[arg(long)]
+    share_indoor: bool,
 }
 
 impl OptionArguments {
@@ -38,11 +41,14 @@ impl OptionArguments {
         {
             return Err(create_usage_error(format_args!("--omit-field: {name:?} is no field")));
         }
+        if self.share_indoor && self.omit_field.iter().flatten().any(|name| is_indoor_group(name)) {
+            return Err(create_usage_error("--share-indoor contradicts --omit-field indoor"));
+        }
         let omitted_fields = self.omit_field.map(|names| {
             let names = names.iter().map(|name| name.trim().to_owned());
             names.filter(|name| !name.is_empty()).collect()
         });
-        Ok(RequestedOptions { forward_url, omitted_fields })
+        Ok(RequestedOptions { forward_url, omitted_fields, shares_indoor: self.share_indoor })
     }
 }
 
@@ -50,6 +56,7 @@ impl OptionArguments {
 pub(super) struct RequestedOptions {
     forward_url: Option<String>,
     omitted_fields: Option<Vec<String>>,
+    shares_indoor: bool,
 }
 
 impl RequestedOptions {
@@ -58,7 +65,7 @@ impl RequestedOptions {
     }
 
     /// Returns the options of a new login. An absent flag keeps the option of `replaced_logins`. The first login
-    /// of its kind omits what the station's `other_logins` omit.
+    /// of its kind omits what the station's `other_logins` omit, and the indoor fields.
     pub fn resolve_options(
         &self,
         replaced_logins: &[SavedLogin],
@@ -75,8 +82,22 @@ impl RequestedOptions {
                 add_omitted_fields(&mut options, &login.record.options.omitted_fields);
             }
         }
+        let omits_indoor = |login: &SavedLogin| omits_indoor_fields(&login.record.options);
+        if self.shares_indoor {
+            options.omitted_fields.retain(|name| !is_indoor_group(name));
+        } else if replaced_logins.is_empty() || replaced_logins.iter().any(omits_indoor) {
+            add_omitted_fields(&mut options, &[UploadForm::INDOOR_GROUP.into()]);
+        }
         options
     }
+}
+
+fn is_indoor_group(name: &str) -> bool {
+    name.trim().eq_ignore_ascii_case(UploadForm::INDOOR_GROUP)
+}
+
+fn omits_indoor_fields(options: &LoginOptions) -> bool {
+    options.omitted_fields.iter().any(|name| is_indoor_group(name))
 }
 
 /// Adds those of `names` that `options` lacks, and returns true if there were any.
@@ -99,11 +120,18 @@ pub(super) fn get_forward_host(options: &LoginOptions) -> Option<String> {
 pub(super) fn print_options(login: &SavedLogin) {
     let (kind, options) = (login.get_kind(), &login.record.options);
     eprintln!("Uploads with its {kind}:");
-    match options.omitted_fields.join(", ").as_str() {
-        "" => eprintln!(
-            "  The network can read every field. `--omit-field indoor` keeps indoor ones private."
+    match omits_indoor_fields(options) {
+        true => eprintln!(
+            "  Indoor fields are omitted, unless you pass --share-indoor. Name an extra sensor in a \
+             room, as in `--omit-field temp1f,humidity1`."
         ),
-        names => eprintln!("  These fields stay private: {names}."),
+        false => eprintln!(
+            "  The network can read its indoor fields, which can show when you are at home. \
+             `--omit-field indoor` keeps them private."
+        ),
+    }
+    if options.omitted_fields.iter().any(|name| !is_indoor_group(name)) {
+        eprintln!("  These fields stay private: {}.", options.omitted_fields.join(", "));
     }
     let Some(Ok(url)) = options.forward_url.as_deref().map(parse_forward_url) else { return };
     let host = url.host_str().unwrap_or_default();
