@@ -33,7 +33,7 @@ in another range. `loss_of_the_last_range_of_a_generation_is_no_initialization` 
 ## Cost and limits
 
 Each run lists one page of ranges. `mirror.json` has version 2, which earlier releases refuse. A directory that a snapshot of its machine returns to
-before its first `init` needs no `--force`, and starts generation 0 again: the mirror cannot recognize that.
+before its first `init` needs no `--force`, and starts generation 0 again. [A later fix](bug-mirror-after-second-initialization.md) recognizes that.
 
 ## Tests
 

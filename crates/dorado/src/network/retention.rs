@@ -1,8 +1,9 @@
 //! `dorado network retention`.
 
 use anyhow::{Context, ensure};
-use dorado_client::{Client, ScanParameters, Station, Timestamp};
+use dorado_client::{Client, RangeState, ScanParameters, Station, Timestamp};
 use dorado_core::{
+    quorum::SLOT_COUNT,
     retention::RetentionPolicy,
     station_limits::{StationLimits, WriteRate},
 };
@@ -173,6 +174,28 @@ async fn print_deletions(client: &Client, policy: &RetentionPolicy) -> anyhow::R
     Ok(())
 }
 
+/// Fails unless the peer reaches most holders of most ranges. Only one side of a partition can, and its policy is
+/// the one by which readings expire. Another side's periods may have been replaced.
+async fn require_majority(client: &Client) -> anyhow::Result<()> {
+    let (mut range_count, mut reached_count, mut is_known) = (0, 0, true);
+    let mut next_key = Some(String::new());
+    while let Some(start) = next_key {
+        let page = client.list_ranges(&start, None).await?;
+        let is_reached =
+            |range: &&RangeState| 2 * range.voter_count > SLOT_COUNT || range.restorable;
+        range_count += page.ranges.len();
+        reached_count += page.ranges.iter().filter(is_reached).count();
+        is_known &= page.unknown.is_empty();
+        next_key = page.next_key;
+    }
+    ensure!(is_known, "some keys have no known range; see `dorado doctor`");
+    ensure!(
+        2 * reached_count > range_count,
+        "most holders answer for only {reached_count} of {range_count} ranges"
+    );
+    Ok(())
+}
+
 async fn set_policy(arguments: SetArguments) -> anyhow::Result<()> {
     let SetArguments { period, stations, dry_run, yes, network } = arguments;
     let (directory, client) = (network.resolve_directory()?, network.connect_to_peer().await?);
@@ -193,6 +216,15 @@ async fn set_policy(arguments: SetArguments) -> anyhow::Result<()> {
     print_deletions(&client, policy).await?;
     if dry_run {
         return Ok(());
+    }
+    if policy.station_periods_s.values().chain([&policy.default_period_s]).any(Option::is_some) {
+        require_majority(&client).await.with_context(|| {
+            format!(
+                "nothing was changed, because the periods that this command does not name may be \
+                 outdated: peer {} does not reach most of the network",
+                client.get_address()
+            )
+        })?;
     }
     if !yes {
         check_input_is_terminal()?;

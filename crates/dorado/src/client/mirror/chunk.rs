@@ -324,6 +324,7 @@ mod tests {
             end: end.map(str::to_owned),
             digest: None,
             rows: BTreeMap::new(),
+            versions: Default::default(),
             summary,
             station_expiry_times: BTreeMap::new(),
         }

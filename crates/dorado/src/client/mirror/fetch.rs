@@ -9,6 +9,7 @@ use dorado_client::{
 };
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
+use super::continuity::VersionSample;
 use crate::client::retry::RetryingClient;
 
 const CONCURRENT_FETCH_COUNT: usize = 8;
@@ -19,6 +20,7 @@ pub struct FetchedChunk {
     /// The digest, if it was the same before and after a complete scan.
     pub digest: Option<String>,
     pub rows: BTreeMap<String, Bytes>,
+    pub versions: VersionSample,
     pub summary: ScanSummary,
     /// The expiry times of single stations. That of the summary is the latest of the whole chunk.
     pub station_expiry_times: BTreeMap<String, Option<String>>,
@@ -86,7 +88,7 @@ pub fn fetch_chunks(
                 no_cache: true,
                 ..Default::default()
             };
-            let (rows, mut summary) =
+            let (rows, versions, mut summary) =
                 client.retry_read(|client| scan_rows(client, &parameters)).await?;
             let stations = list_expiring_stations(file_prefixes, &start, end.as_deref(), &summary);
             let expiry_times = stream::iter(stations)
@@ -106,7 +108,7 @@ pub fn fetch_chunks(
             ensure!(later.network == network, "the peers of --api are of different networks");
             let digest =
                 digest.filter(|digest| summary.complete && later.digest.as_ref() == Some(digest));
-            Ok(FetchedChunk { start, end, digest, rows, summary, station_expiry_times })
+            Ok(FetchedChunk { start, end, digest, rows, versions, summary, station_expiry_times })
         };
     parts
         .map_ok(move |part| async move { fetch_chunk(part).await })
@@ -146,17 +148,19 @@ async fn read_expiry_time(
         no_cache: true,
         ..Default::default()
     };
-    let (_, summary) = client.retry_read(|client| scan_rows(client, &parameters)).await?;
+    let (.., summary) = client.retry_read(|client| scan_rows(client, &parameters)).await?;
     Ok((station.to_owned(), summary))
 }
 
 async fn scan_rows(
     client: Client,
     parameters: &ScanParameters,
-) -> Result<(BTreeMap<String, Bytes>, ScanSummary), ClientError> {
+) -> Result<(BTreeMap<String, Bytes>, VersionSample, ScanSummary), ClientError> {
     let (mut scan, mut rows) = (client.scan(parameters).await?, BTreeMap::new());
+    let mut versions = VersionSample::default();
     while let Some(record) = scan.read_record().await? {
+        versions.add_version(&record.key, &record.version);
         rows.insert(record.key, record.value);
     }
-    Ok((rows, scan.finish().await?))
+    Ok((rows, versions, scan.finish().await?))
 }

@@ -5,6 +5,7 @@
 //! Files are written before the state that describes them, so an interrupted run only repeats work.
 
 mod chunk;
+mod continuity;
 mod fetch;
 mod files;
 mod pending_hashes;
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use self::{
     chunk::{Chunks, RowCounts},
+    continuity::Continuity,
     fetch::{FetchedChunk, fetch_chunks, list_generations, read_digest},
     files::MirrorFiles,
 };
@@ -64,6 +66,8 @@ struct State {
     network: String,
     #[serde(default)]
     generations: KnownGenerations,
+    #[serde(default)]
+    continuity: Continuity,
     /// The hash of each file, by the prefix of its keys.
     file_hashes: BTreeMap<String, String>,
     chunks: Chunks,
@@ -144,6 +148,7 @@ impl Mirror {
             version: STATE_VERSION,
             network: String::new(),
             generations: KnownGenerations::default(),
+            continuity: Continuity::default(),
             file_hashes: BTreeMap::new(),
             chunks: Chunks::default(),
         });
@@ -185,7 +190,17 @@ impl Mirror {
                 return Ok(());
             }
         };
-        if self.state.generations.replace_generations(generations) {
+        let is_continued = match self.state.continuity.check_network(&client.get_client()).await {
+            Ok(is_continued) => is_continued,
+            Err(error) => {
+                eprintln!(
+                    "mirror is incomplete: cannot compare the network with the last run: {error}"
+                );
+                self.report.complete = false;
+                return Ok(());
+            }
+        };
+        if self.state.generations.replace_generations(generations) || !is_continued {
             self.state.chunks.protect_all();
         }
         let comparisons: Vec<_> = stream::iter(self.state.chunks.list_digests())
@@ -235,6 +250,7 @@ impl Mirror {
         )?;
         let merged = merger.finish();
         self.state.chunks.finish_merge(&fetched, merged);
+        self.state.continuity.add_sample(&fetched.versions);
         Ok(())
     }
 

@@ -1,5 +1,7 @@
 //! Commands that are interrupted, use an older network directory, or revoke too many holders.
 
+use std::{os::unix::fs::MetadataExt, time::UNIX_EPOCH};
+
 use dorado_client::SignedDescriptor;
 use dorado_net::RootKey;
 
@@ -251,6 +253,23 @@ async fn root_key_of_another_network_signs_no_declaration() {
 
 #[tokio::test]
 async fn mirror_keeps_its_rows_after_a_forced_initialization() {
+    assert_mirror_outlasts_initialization("--force", |_| {}).await;
+}
+
+/// A snapshot of the operator's machine has the marker with its original inode and creation time.
+#[tokio::test]
+async fn mirror_keeps_its_rows_after_an_initialization_from_a_snapshot() {
+    assert_mirror_outlasts_initialization("", |cluster| {
+        let path = cluster.get_path("cluster/network/uninitialized");
+        let metadata = fs::File::create(&path).unwrap().metadata().unwrap();
+        let time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        fs::write(path, format!("{} {}\n", metadata.ino(), time.unwrap_or_default().as_nanos()))
+            .unwrap();
+    })
+    .await;
+}
+
+async fn assert_mirror_outlasts_initialization(flags: &str, prepare_directory: fn(&Cluster)) {
     let cluster = Cluster::start(14, "").await;
     write_records(&cluster.create_client(0), &generate_records("a", 3, 100)).await;
     let run_mirror = async |cluster: &Cluster| {
@@ -270,7 +289,8 @@ async fn mirror_keeps_its_rows_after_a_forced_initialization() {
         cluster.spawn_command(command)
     };
     let _processes = Vec::from_iter((0..14).map(start_peer));
-    wait_for_success(&cluster, "network init --force").await;
+    prepare_directory(&cluster);
+    wait_for_success(&cluster, &format!("network init {flags}")).await;
     let client = cluster.create_client(0).with_timeout(WAIT_TIMEOUT);
     client.put("b", "new").await.unwrap();
     assert_eq!(run_mirror(&cluster).await, [1, 0, 3]);

@@ -1,0 +1,135 @@
+//! Checks that the network continues the history that the last run has seen.
+//!
+//! An operator's machine that returns to a snapshot can initialize emptied peers again, with the same root key and
+//! generation. Whatever that network lacks, nobody has deleted. But it has none of the earlier versions, which are
+//! random, and its peers have new ids.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+};
+
+use dorado_client::{Client, ClientError, KeyBase};
+use dorado_core::Version;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+const MAX_SAMPLE_COUNT: usize = 16;
+
+/// What earlier runs have seen. It is empty after an upgrade.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Continuity {
+    /// The versions of a few keys.
+    versions: BTreeMap<String, String>,
+    /// The holders of one range.
+    holder_ids: BTreeSet<String>,
+}
+
+/// Keeps the versions of those keys that have the lowest hashes.
+#[derive(Default)]
+pub struct VersionSample(BTreeMap<u64, (String, String)>);
+
+impl VersionSample {
+    pub fn add_version(&mut self, key: &str, version: &str) {
+        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(key);
+        if self.0.len() < MAX_SAMPLE_COUNT || self.0.keys().next_back() >= Some(&hash) {
+            self.0.insert(hash, (key.into(), version.into()));
+        }
+        if self.0.len() > MAX_SAMPLE_COUNT {
+            self.0.pop_last();
+        }
+    }
+}
+
+/// Returns true if `base` cannot follow `version`: each later write of a key has a higher counter.
+fn precedes_version(base: &KeyBase, version: &str) -> bool {
+    let [current, earlier] = [&base.base, version]
+        .map(|text| Version::parse_digits(text).map(|version| version.counter));
+    current < earlier || current == earlier && base.has_value
+}
+
+impl Continuity {
+    pub fn add_sample(&mut self, sample: &VersionSample) {
+        let mut united = VersionSample::default();
+        let pairs = sample.0.values().map(|(key, version)| (key, version));
+        self.versions
+            .iter()
+            .chain(pairs)
+            .for_each(|(key, version)| united.add_version(key, version));
+        self.versions = united.0.into_values().collect();
+    }
+
+    /// Returns true if a key has its earlier version, or else if none contradicts its history and an earlier holder
+    /// remains. Fails, and changes nothing, if the answer depends on holders that cannot be found.
+    pub async fn check_network(&mut self, client: &Client) -> Result<bool, ClientError> {
+        // One unreadable key would fail a request for all.
+        let read_base = async |key: &String| client.read_bases(vec![key.clone()]).await.ok()?.pop();
+        let bases = join_all(self.versions.keys().map(read_base));
+        let (bases, location) = tokio::join!(bases, client.locate("0"));
+        let holder_ids = location
+            .map(|location| location.holders.into_iter().map(|holder| holder.peer_id).collect());
+        self.compare_network(bases, holder_ids)
+    }
+
+    fn compare_network<E>(
+        &mut self,
+        bases: Vec<Option<KeyBase>>,
+        holder_ids: Result<BTreeSet<String>, E>,
+    ) -> Result<bool, E> {
+        let mut pairs = (bases.iter().zip(self.versions.values()))
+            .filter_map(|(base, version)| Some((base.as_ref()?, version)));
+        let (is_continued, holder_ids) =
+            if pairs.clone().any(|(base, version)| base.base == *version) {
+                (true, holder_ids.ok())
+            } else if pairs.any(|(base, version)| precedes_version(base, version)) {
+                (false, holder_ids.ok())
+            } else if self.holder_ids.is_empty() {
+                (true, holder_ids.ok())
+            } else {
+                let holder_ids = holder_ids?;
+                (!holder_ids.is_disjoint(&self.holder_ids), Some(holder_ids))
+            };
+        let mut bases = bases.into_iter();
+        self.versions.retain(|_, version| {
+            is_continued && bases.next().flatten().is_none_or(|base| base.base == *version)
+        });
+        if let Some(holder_ids) = holder_ids {
+            self.holder_ids = holder_ids;
+        }
+        Ok(is_continued)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn network_is_continued_only_with_an_earlier_version_or_holder() {
+        let format_version = |counter: u64, write_id: u64| format!("{counter:016x}{write_id:016x}");
+        for (state, holder_id, expected) in [
+            (Some((2, 7, true)), Ok("new"), Ok(true)),
+            (Some((2, 7, true)), Err(()), Ok(true)),
+            // The key was deleted, or its value was lost and cleared.
+            (Some((3, 0, false)), Ok("old"), Ok(true)),
+            (Some((2, 8, false)), Ok("old"), Ok(true)),
+            (Some((3, 0, false)), Ok("new"), Ok(false)),
+            // It was never written, or was imported again.
+            (Some((0, 0, false)), Ok("old"), Ok(false)),
+            (Some((2, 9, true)), Ok("old"), Ok(false)),
+            (None, Ok("old"), Ok(true)),
+            (None, Err(()), Err(())),
+        ] {
+            let versions = [("a".into(), format_version(2, 7))].into();
+            let mut continuity = Continuity { versions, holder_ids: ["old".into()].into() };
+            let base = state.map(|(counter, write_id, has_value)| KeyBase {
+                base: format_version(counter, write_id),
+                has_value,
+                has_tombstone: false,
+            });
+            let result =
+                continuity.compare_network(vec![base], holder_id.map(|id| [id.into()].into()));
+            assert_eq!(result, expected, "{state:?} {holder_id:?}");
+        }
+    }
+}

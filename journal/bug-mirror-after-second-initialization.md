@@ -1,0 +1,17 @@
+# The mirror removed its rows after a second initialization
+
+**Found by** reading, and then reproduced. A snapshot of the operator's machine from before `network init` needs no `--force`, and starts generation 0 again. The mirror took the empty network for deletes.
+
+**Fix.** The mirror remembers the versions of 16 keys, which are random, and the holders of one range. One unchanged version proves that the history continues. Without one, no key may have gone back, and one
+holder must remain. Otherwise every row is protected. If the holders cannot be found, the run is incomplete.
+
+| Other option | Why not |
+| --- | --- |
+| Start every network at a generation from the clock | Ranges above generation 0 archive their tombstones at each purge, and have long counters. |
+| Let the marker of the original directory expire | A snapshot can be restored within any period. |
+| Only versions | The delete of a small mirror's last key would be refused. |
+| Only holders | Peers stay three hours, and a mirror runs once a night. |
+
+**Cost.** Up to 17 small requests for each run. Emptied stores that keep their `peer.key` are missed if all 16 keys' ranges have purged since.
+
+**Tests.** `mirror_keeps_its_rows_after_an_initialization_from_a_snapshot`, `network_is_continued_only_with_an_earlier_version_or_holder`.
