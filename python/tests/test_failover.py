@@ -7,6 +7,7 @@ import struct
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -21,7 +22,7 @@ BPF_RETURN = 6
 
 
 @contextmanager
-def start_proxy(peer_address, send_response):
+def start_proxy(peer_address, send_response, change_status=lambda response: response):
     """Yields a proxy's address. `send_response` handles every response but that of a status."""
 
     class Handler(socketserver.BaseRequestHandler):
@@ -31,7 +32,7 @@ def start_proxy(peer_address, send_response):
                 peer.sendall(request)
                 response = b"".join(iter(lambda: peer.recv(65536), b""))
             if b"/v1/status" in request:
-                self.request.sendall(response)
+                self.request.sendall(change_status(response))
             else:
                 send_response(self.request, response)
 
@@ -55,6 +56,33 @@ def test_response_that_ends_in_its_headers_is_an_error(cluster, client):
         while lengths:
             with pytest.raises(dorado.PeerUnreachableError):
                 proxied.get("truncated-headers")
+
+
+def test_new_client_prefers_a_peer_without_unreadable_ranges(cluster):
+    has_isolated_answered = threading.Event()
+
+    def report_isolation(response):
+        has_isolated_answered.set()
+        return response.replace(b'"unreadable_range_count":0', b'"unreadable_range_count":1')
+
+    def answer_last(response):
+        has_isolated_answered.wait(LONG_TIMEOUT_SECONDS)
+        has_isolated_answered.clear()
+        time.sleep(0.2)
+        return response
+
+    api = cluster.peers[0]["api"]
+    with (
+        start_proxy(api, lambda *_: None, report_isolation) as isolated,
+        start_proxy(api, socket.socket.sendall, answer_last) as serving,
+    ):
+        client = dorado.connect(
+            api=[isolated, serving], token=cluster.token, timeout=LONG_TIMEOUT_SECONDS
+        )
+        assert list(client.scan(prefix="~")) == []
+        command = [BINARY, "scan", "--prefix", "~", "--api", f"{isolated},{serving}"]
+        command.append(f"--timeout-ms={LONG_TIMEOUT_SECONDS * 1000:.0f}")
+        assert subprocess.call(command, env={"DORADO_API_TOKEN": cluster.token}) == 0
 
 
 def test_half_open_connection_ends_a_scan(cluster):

@@ -143,6 +143,14 @@ def test_column_without_a_unit_does_not_pass_for_the_whole_field(client):
         daily.pivot(index="time", columns="station", values="temperature_mean")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_column_without_a_unit_does_not_pass_for_the_whole_field_of_joined_frames(client):
+    put_reading(client, "joined-archive", {"humidity": 20})
+    put_reading(client, "joined-uploads", {"humidity[%]": 97})
+    frames = [client.readings(station) for station in ["joined-archive", "joined-uploads"]]
+    assert "humidity" not in pd.concat(frames)
+
+
 def test_marked_column_does_not_take_a_stored_label(client):
     put_reading(client, "marked", {"x": 1, "x[?]": 2})
     assert client.readings("marked").iloc[0, 2:].to_dict() == {"x[??]": 1, "x[?]": 2}

@@ -1,9 +1,12 @@
 //! Questions about the readings of many stations.
 
 use bytes::Bytes;
-use hyper::{Method, header::ACCEPT};
+use hyper::{Method, body::Incoming, header::ACCEPT};
 
 use crate::{Client, ClientError, RegionQuery, Scan, Timestamp, codec::StreamFormat};
+
+/// The encoded stations of one request. The peer and common proxies limit the length of a URL.
+const MAX_STATION_QUERY_BYTES: usize = 4000;
 
 /// The parameters of `GET /v1/readings`. The default is every reading of every station.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -33,6 +36,25 @@ pub struct ReadingsQuery {
 }
 
 impl ReadingsQuery {
+    /// Returns the same question for groups of its stations that fit in a URL, in the order of their keys.
+    fn split_stations(&self) -> Vec<ReadingsQuery> {
+        let mut stations = self.stations.clone();
+        stations.sort_by_cached_key(|station| format!("{station}/"));
+        stations.dedup();
+        let template = ReadingsQuery { stations: Vec::new(), ..self.clone() };
+        let (mut parts, mut byte_count) = (vec![template.clone()], 0);
+        for station in stations {
+            if byte_count >= MAX_STATION_QUERY_BYTES {
+                parts.push(template.clone());
+                byte_count = 0;
+            }
+            let count_bytes = |byte: u8| if byte.is_ascii_alphanumeric() { 1 } else { "%XX".len() };
+            byte_count += "&station=".len() + station.bytes().map(count_bytes).sum::<usize>();
+            parts.last_mut().expect("there is a part").stations.push(station);
+        }
+        parts
+    }
+
     fn list_query_parameters(&self) -> Vec<(&'static str, String)> {
         let single_values = [
             ("since", self.since.map(|time| time.to_string())),
@@ -57,11 +79,17 @@ impl ReadingsQuery {
 
 impl Client {
     /// Starts a question. Each row is a record in the stored form of a reading.
+    /// A long list of stations takes several requests, one after another.
     pub async fn query_readings(&self, query: &ReadingsQuery) -> Result<Scan, ClientError> {
+        let mut parts = query.split_stations();
+        let body = self.start_query(&parts.remove(0)).await?;
+        Ok(Scan::new(self.clone(), body).with_later_queries(parts))
+    }
+
+    pub(crate) async fn start_query(&self, query: &ReadingsQuery) -> Result<Incoming, ClientError> {
         let request = self
             .build_request(Method::GET, "/v1/readings", &query.list_query_parameters())
             .header(ACCEPT, StreamFormat::Frames.get_media_type());
-        let response = self.send_request(request, Bytes::new()).await?;
-        Ok(Scan::new(self.clone(), response.into_body()))
+        Ok(self.send_request(request, Bytes::new()).await?.into_body())
     }
 }

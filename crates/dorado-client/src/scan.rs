@@ -3,11 +3,13 @@
 //! A scan ends without an error only after a summary whose count equals the records received, so a
 //! truncated stream is never taken for a complete one.
 
+use std::collections::VecDeque;
+
 use bytes::BytesMut;
 use hyper::body::Incoming;
 
 use crate::{
-    Client, ClientError, ScanRecord, ScanSummary, Timestamp,
+    Client, ClientError, ReadingsQuery, ScanRecord, ScanSummary, Timestamp,
     codec::{Frame, split_frame},
     format_reading_key,
 };
@@ -66,11 +68,26 @@ pub struct Scan {
     buffer: BytesMut,
     record_count: u64,
     summary: Option<ScanSummary>,
+    /// The further parts of a question, and the summary of those that have ended.
+    later_queries: VecDeque<ReadingsQuery>,
+    earlier_summary: Option<ScanSummary>,
 }
 
 impl Scan {
     pub(crate) fn new(client: Client, body: Incoming) -> Scan {
-        Scan { client, body, buffer: BytesMut::new(), record_count: 0, summary: None }
+        Scan {
+            client,
+            body,
+            buffer: BytesMut::new(),
+            record_count: 0,
+            summary: None,
+            later_queries: VecDeque::new(),
+            earlier_summary: None,
+        }
+    }
+
+    pub(crate) fn with_later_queries(self, queries: Vec<ReadingsQuery>) -> Scan {
+        Scan { later_queries: queries.into(), ..self }
     }
 
     /// Returns the next record, or `None` after the last one. Only [`Scan::finish`] tells whether
@@ -82,7 +99,8 @@ impl Scan {
                     self.record_count += 1;
                     return Ok(Some(ScanRecord { value: frame.value, ..record }));
                 }
-                self.summary = Some(self.read_summary(frame).await?);
+                let summary = self.read_summary(frame).await?;
+                self.finish_part(summary).await?;
             } else if let Some(chunk) = self.client.read_chunk(&mut self.body).await? {
                 self.buffer.extend_from_slice(&chunk);
             } else {
@@ -107,6 +125,23 @@ impl Scan {
             records.push(record);
         }
         Ok((records, self.finish().await?))
+    }
+
+    /// Adds the summary of one request to the earlier ones, and starts the next request if there is one.
+    async fn finish_part(&mut self, mut summary: ScanSummary) -> Result<(), ClientError> {
+        if let Some(mut total) = self.earlier_summary.take() {
+            total.count += summary.count;
+            total.add_gaps(summary);
+            summary = total;
+        }
+        match self.later_queries.pop_front() {
+            None => self.summary = Some(summary),
+            Some(query) => {
+                (self.earlier_summary, self.record_count) = (Some(summary), 0);
+                self.body = self.client.start_query(&query).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Parses the last frame, and reads the end of the body so that the connection is reused.

@@ -19,6 +19,9 @@ pub struct StationPage {
     /// The closed losses that the search met, oldest first. They may have removed whole stations.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub closed_losses: Vec<ClosedLoss>,
+    /// The retention policy may have deleted readings before this time, also all of an unlisted station.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expired_before: Option<String>,
     /// The `start` of the next page, or null after the last page.
     pub next_key: Option<String>,
 }

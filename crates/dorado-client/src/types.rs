@@ -167,6 +167,18 @@ pub struct ScanSummary {
     pub timing: Option<ScanTiming>,
 }
 
+impl ScanSummary {
+    /// Adds the gaps, the losses and the expiry time of `part`, which is of later keys.
+    pub fn add_gaps(&mut self, part: ScanSummary) {
+        self.complete &= part.complete;
+        self.missing.extend(part.missing);
+        self.expired_before = self.expired_before.take().max(part.expired_before);
+        self.closed_losses.extend(part.closed_losses);
+        self.closed_losses.sort();
+        self.closed_losses.dedup();
+    }
+}
+
 /// The phases of a scan's critical path: the chain of waits that ended last. They do not overlap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ScanTiming {

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import closing
 from dataclasses import dataclass, field
+from enum import IntEnum
 from functools import partial
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from itertools import chain
@@ -129,33 +130,41 @@ def _select_listed_endpoint(path: Path, failed_endpoints: Sequence[Endpoint]) ->
     return select_endpoint(_read_endpoints(path), str(path), failed_endpoints)
 
 
+class _Readiness(IntEnum):
+    STARTING = 0
+    # It has unreadable ranges, as a peer does that has lost the network.
+    READY = 1
+    SERVING = 2
+
+
 def select_endpoint(
     endpoints: list[Endpoint], source: str, failed_endpoints: Sequence[Endpoint]
 ) -> Endpoint:
-    """Returns the first of ``endpoints`` that reports ready, or else any that answers.
+    """Returns the first of ``endpoints`` that is serving, or else is ready, or else answers.
 
-    A peer that has lost the network may report ready, and sooner than the others. So those in
-    ``failed_endpoints`` are probed only if no other is ready, and the earliest failure wins.
+    A peer that has just lost the network seems to be serving, and sooner than the others. So those
+    in ``failed_endpoints`` are probed only if no other is serving, and the earliest failure wins.
     """
     listed_failures = [endpoint for endpoint in failed_endpoints if endpoint in endpoints]
     others = [endpoint for endpoint in endpoints if endpoint not in listed_failures]
-    fallback, cause = None, "the file lists no peer"
+    fallbacks: dict[_Readiness, Endpoint] = {}
+    cause = "the file lists no peer"
     for endpoint, probe in chain(_race_probes(others), _probe_in_order(listed_failures)):
         try:
-            if probe.result():
+            if probe.result() == _Readiness.SERVING:
                 return endpoint
-            fallback = fallback or endpoint
+            fallbacks.setdefault(probe.result(), endpoint)
         except (OSError, HTTPException, ValueError, KeyError, TypeError) as error:
             cause = f"{endpoint.address}: {error}"
-    if fallback is None:
+    if not fallbacks:
         raise PeerUnreachableError(f"no peer in {source} answers ({cause})")
-    return fallback
+    return fallbacks[max(fallbacks)]
 
 
-def _race_probes(endpoints: list[Endpoint]) -> Iterator[tuple[Endpoint, Future[bool]]]:
+def _race_probes(endpoints: list[Endpoint]) -> Iterator[tuple[Endpoint, Future[_Readiness]]]:
     """Starts staggered probes of ``endpoints``, and yields each one when it has finished."""
     candidates = endpoints[::-1]
-    probes: dict[Future[bool], Endpoint] = {}
+    probes: dict[Future[_Readiness], Endpoint] = {}
     while candidates or probes:
         if candidates and len(probes) < _CONCURRENT_PROBE_COUNT:
             endpoint = candidates.pop()
@@ -165,16 +174,16 @@ def _race_probes(endpoints: list[Endpoint]) -> Iterator[tuple[Endpoint, Future[b
             yield probes.pop(probe), probe
 
 
-def _probe_in_order(endpoints: list[Endpoint]) -> Iterator[tuple[Endpoint, Future[bool]]]:
+def _probe_in_order(endpoints: list[Endpoint]) -> Iterator[tuple[Endpoint, Future[_Readiness]]]:
     """Starts concurrent probes of ``endpoints``, and yields them in that order."""
     for index in range(0, len(endpoints), _CONCURRENT_PROBE_COUNT):
         batch = endpoints[index : index + _CONCURRENT_PROBE_COUNT]
         yield from [(endpoint, _start_probe(endpoint)) for endpoint in batch]
 
 
-def _start_probe(endpoint: Endpoint) -> Future[bool]:
+def _start_probe(endpoint: Endpoint) -> Future[_Readiness]:
     """Uses no executor, which refuses work once the main thread has returned."""
-    probe: Future[bool] = Future()
+    probe: Future[_Readiness] = Future()
 
     def run_probe() -> None:
         try:
@@ -196,8 +205,11 @@ def probe_peer(endpoint: Endpoint) -> tuple[int, bytes]:
         return response.status, response.read()
 
 
-def _fetch_readiness(endpoint: Endpoint) -> bool:
+def _fetch_readiness(endpoint: Endpoint) -> _Readiness:
     status, body = probe_peer(endpoint)
     if status != 200:
         raise HTTPException(f"status {status}")
-    return bool(json.loads(body)["ready"])
+    members = json.loads(body)
+    if not members["ready"]:
+        return _Readiness.STARTING
+    return _Readiness.READY if members.get("unreadable_range_count") else _Readiness.SERVING

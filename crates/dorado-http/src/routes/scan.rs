@@ -221,13 +221,15 @@ pub fn convert_summary(summary: dorado_node::ScanSummary) -> ScanSummary {
         count: summary.record_count,
         missing: missing.collect(),
         closed_losses: summary.closed_losses.into_iter().map(convert_closed_loss).collect(),
-        expired_before: (summary.expired_before_s)
-            .and_then(|unix_time_s| Timestamp::from_second(unix_time_s.try_into().ok()?).ok())
-            .map(|time| time.to_string()),
+        expired_before: format_expiry_time(summary.expired_before_s),
         next_key: summary.next_key.as_ref().map(Key::to_string),
         cold_route: summary.had_cold_route,
         timing: Some(convert_critical_path(summary.critical_path)),
     }
+}
+
+pub fn format_expiry_time(unix_time_s: Option<u64>) -> Option<String> {
+    Some(Timestamp::from_second(unix_time_s?.try_into().ok()?).ok()?.to_string())
 }
 
 fn encode_summary(summary: dorado_node::ScanSummary, format: StreamFormat) -> Bytes {

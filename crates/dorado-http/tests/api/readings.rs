@@ -188,3 +188,25 @@ async fn table_that_overlaps_a_closed_loss_needs_consent() {
     let request_line = format!("{TARGET}&format=csv&allow_losses=true");
     assert_eq!(send_request(client, &request_line, "").await.status, 200);
 }
+
+#[tokio::test]
+async fn bounds_within_a_bucket_select_all_of_it() {
+    let cluster = start_with_readings().await;
+    let query = "field=tempf&aggregate=mean&every=day&start=a/2020-01-01T06&end=a/2020-01-01T18";
+    let expected = json!([
+        {"station": "a", "time": "2020-01-01T00:00:00.000Z", "reading_count": 2, "tempf_mean[degF]": 41},
+    ]);
+    assert_eq!(fetch_rows(&cluster.get_client(0), query).await, expected);
+}
+
+#[tokio::test]
+async fn client_asks_about_more_stations_than_fit_in_a_url() {
+    let cluster = start_with_readings().await;
+    let absent_stations = (0..400).map(|index| format!("a-{index:03} {}", "ü".repeat(10)));
+    let stations = ["a".into(), "a,1".into()].into_iter().chain(absent_stations).collect();
+    let query = ReadingsQuery { stations, latest: true, ..Default::default() };
+    let scan = cluster.get_client(0).query_readings(&query).await.unwrap();
+    let (records, summary) = scan.collect_records().await.unwrap();
+    let keys = Vec::from_iter(records.iter().map(|record| &record.key[..8]));
+    assert_eq!((keys, summary.count, summary.complete), (vec!["a,1/2020", "a/2020-0"], 2, true));
+}

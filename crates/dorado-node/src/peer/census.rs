@@ -144,8 +144,10 @@ impl Peer {
         let growth_bytes_per_hour =
             self.census.growth_samples.lock().front().map_or(0, |(time, bytes)| {
                 let period = self.rpc.runtime.now().saturating_sub(*time);
-                let hours =
-                    period.max(self.rpc.timing.growth_sample_interval).as_secs_f64() / 3600.0;
+                // The growth of a peer's first minutes, such as an import, is not extrapolated.
+                let window =
+                    self.rpc.timing.growth_sample_interval * (GROWTH_SAMPLE_COUNT as u32 - 1);
+                let hours = period.max(window).as_secs_f64() / 3600.0;
                 ((self.holder.regions.get_growth_bytes() - bytes) as f64 / hours) as i64
             });
         Census {

@@ -86,6 +86,18 @@ fn range_without_any_holder_is_shown_within_a_minute() {
 }
 
 #[test]
+fn growth_of_a_young_network_is_not_extrapolated() {
+    run_on_range_without_spares(16, async |cluster, _, _| {
+        put_values(cluster, 0, 24, 100).await;
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        let early_growth = read_census(cluster, 0).await.growth_bytes_per_hour;
+        cluster.sleep(100 * FAILURE_TIMEOUT).await;
+        assert!(early_growth > 0);
+        assert_eq!(read_census(cluster, 0).await.growth_bytes_per_hour, early_growth);
+    });
+}
+
+#[test]
 fn repair_after_departures_is_no_growth() {
     run_on_range_without_spares(16, async |cluster, holders, _| {
         put_values(cluster, 0, 24, 100).await;

@@ -1,13 +1,15 @@
 //! The records that the flags select: one interval of keys, or one period of every station.
 
 use dorado_client::{
-    Client, ClientError, ClosedLoss, Scan, ScanParameters, ScanRecord, ScanSummary, Timestamp,
+    Client, ClientError, MissingInterval, Scan, ScanParameters, ScanRecord, ScanSummary,
+    StationPage, Timestamp,
 };
+use dorado_core::{KeyInterval, registry_key::REGISTRY_PREFIX};
 use dorado_readings::{query::Period, split_reading_key};
 use futures::{StreamExt, stream};
 use tokio::{sync::mpsc, task::JoinHandle};
 
-use super::{bounds::ScanBounds, retry::retry_while_overloaded};
+use super::{bounds::ScanBounds, damage::create_interval, retry::retry_while_overloaded};
 use crate::create_usage_error;
 
 /// Stations that are read ahead of the one whose records are next.
@@ -48,7 +50,7 @@ impl Selection {
             ..bounds.create_station_parameters(station, period)
         };
         let (sender, records) = mpsc::channel(CHANNEL_RECORD_COUNT);
-        let task = tokio::spawn(scan_stations(client, create_parameters, sender));
+        let task = tokio::spawn(scan_stations(client, period, create_parameters, sender));
         Ok(SelectedScan::Stations { records, task })
     }
 }
@@ -101,6 +103,7 @@ impl SelectedScan {
 /// Sends the readings of every station, and then any error, and returns the combined summary.
 async fn scan_stations(
     client: Client,
+    period: Period,
     create_parameters: impl Fn(&str) -> ScanParameters,
     sender: mpsc::Sender<Result<ScanRecord, ClientError>>,
 ) -> ScanSummary {
@@ -112,9 +115,7 @@ async fn scan_stations(
             Ok(page) => page,
             Err(error) => return merger.send_error(error).await,
         };
-        merger.summary.complete &= page.complete;
-        merger.summary.missing.extend(page.missing);
-        merger.add_closed_losses(page.closed_losses);
+        merger.summary.add_gaps(summarize_page(&page, period));
         let scans = page.stations.iter().map(|found| create_parameters(&found.station)).collect();
         if let Err(error) = merger.send_scans(&client, scans).await {
             return merger.send_error(error).await;
@@ -122,6 +123,22 @@ async fn scan_stations(
         next_key = page.next_key;
     }
     merger.summary
+}
+
+/// Returns what may hide stations with readings in `period` from `page`. The registry has no readings.
+fn summarize_page(page: &StationPage, period: Period) -> ScanSummary {
+    let registry = KeyInterval::from_prefix(REGISTRY_PREFIX);
+    let may_have_readings = |gap: &&MissingInterval| {
+        !registry.contains_interval(&create_interval(&gap.start, gap.end.as_deref()))
+    };
+    let missing = Vec::from_iter(page.missing.iter().filter(may_have_readings).cloned());
+    ScanSummary {
+        complete: missing.is_empty(),
+        missing,
+        closed_losses: page.closed_losses.clone(),
+        expired_before: page.expired_before.clone().filter(|time| time.parse().ok() > period.since),
+        ..Default::default()
+    }
 }
 
 struct ScanMerger {
@@ -159,20 +176,9 @@ impl ScanMerger {
                     scan.finish().await?
                 }
             };
-            self.summary.complete &= summary.complete;
-            self.summary.missing.extend(summary.missing);
-            self.summary.expired_before =
-                self.summary.expired_before.take().max(summary.expired_before);
-            self.add_closed_losses(summary.closed_losses);
+            self.summary.add_gaps(summary);
         }
         Ok(())
-    }
-
-    fn add_closed_losses(&mut self, losses: Vec<ClosedLoss>) {
-        let known = &mut self.summary.closed_losses;
-        known.extend(losses);
-        known.sort();
-        known.dedup();
     }
 
     /// Omits a key such as `config/1`, which lies within the bounds but has no time.

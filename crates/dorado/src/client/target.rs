@@ -263,19 +263,23 @@ async fn connect_to_default(
     })
 }
 
-/// Returns the first candidate that reports ready, or else any that answers, or else an error.
+/// Returns the first candidate that is ready and has no unreadable range, unlike a peer that has lost the network.
+/// Otherwise returns one that is ready, or else any that answers, or else an error.
 async fn select_client(candidates: Vec<Client>) -> anyhow::Result<Client> {
     let mut probes =
         stream::iter(candidates).map(probe_peer).buffer_unordered(CONCURRENT_PROBE_COUNT);
-    let mut fallback = Err(anyhow!("no address is known"));
+    let mut fallback: anyhow::Result<(Client, Status)> = Err(anyhow!("no address is known"));
     while let Some(probe) = probes.next().await {
-        match probe {
-            Ok((client, status)) if status.ready => return Ok(client),
-            _ if fallback.is_ok() => {}
-            _ => fallback = probe.map(|(client, _)| client),
+        match (probe, &fallback) {
+            (Ok((client, status)), _) if status.ready && status.unreadable_range_count == 0 => {
+                return Ok(client);
+            }
+            (Err(_), Ok(_)) => {}
+            (_, Ok((_, status))) if status.ready => {}
+            (probe, _) => fallback = probe,
         }
     }
-    fallback
+    Ok(fallback?.0)
 }
 
 /// Returns `client` with the first of `tokens` that its peer does not refuse.

@@ -256,3 +256,35 @@ async fn csv_backup_restores_an_unavailable_reading_that_a_json_library_wrote() 
     assert_ne!(counts["written_count"], 0, "expected the reading of s01 to be restored");
     assert_eq!(counts["written_count"], 2, "the CSV backup has not restored its reading: {counts}");
 }
+
+#[tokio::test]
+async fn unavailable_registry_entry_blocks_no_export_and_can_be_replaced() {
+    let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let flags = "--latitude 52 --longitude 13 --elevation 35 --name Garden --timeout-ms 60000";
+    for station in ["a", "b"] {
+        cluster.run_dorado(&format!("station set {station} {flags}")).await.assert_success();
+    }
+    cluster.wait_until_settled(&Vec::from_iter(0..14)).await;
+    destroy_disks(&mut cluster, &[9, 10, 11, 12, 13]).await;
+    wait_for_finding(&cluster, "--data-dir cluster/peer-13", 5, "are unreadable").await;
+    let client = cluster.create_client(0).with_timeout(WAIT_TIMEOUT);
+    client.put("c/2020-01-01T00:00:00.000Z", r#"{"$v":1}"#).await.unwrap();
+    let wait_for_exit = async |arguments: &str, exit_code: i32, expected_text: &str| {
+        wait_until(arguments, async || {
+            let output = cluster.run_dorado(arguments).await;
+            let text = String::from_utf8_lossy(&output.stdout) + output.stderr.as_str();
+            ensure!(
+                output.status.code() == Some(exit_code) && text.contains(expected_text),
+                "{text}"
+            );
+            Ok(())
+        })
+        .await
+    };
+    wait_for_exit("scan --since 2019-01-01 --format csv", 0, "c,2020-01-01").await;
+    wait_for_exit("stations", 4, "/.registry/entry/a/").await;
+    wait_for_exit("station set a --name Roof", 1, "set all of latitude").await;
+    wait_for_exit(&format!("station set a {flags}").replace("60000", "2000"), 0, "Garden").await;
+    wait_for_exit("station remove b", 0, "null").await;
+    wait_for_exit("stations", 0, "Garden").await;
+}

@@ -244,7 +244,25 @@ async fn outdated_directory_and_peers_do_not_outrank_a_longer_period() {
         Ok(())
     })
     .await;
+    let arguments = "network retention set 1d --station a --yes --network older --data-dir peer-14";
+    cluster.run_dorado(arguments).await.assert_exit(1, "does not reach most of the network");
     assert!(client.get_retention_policy().await.unwrap().serial < newest.serial);
+}
+
+#[tokio::test]
+async fn scan_of_all_stations_notes_that_one_has_wholly_expired() {
+    let cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let (client, old_key) = (cluster.create_client(0), format!("a/{OLD_TIME}"));
+    client.put(&old_key, "old").await.unwrap();
+    cluster.run_dorado("network retention set 30d --yes").await.assert_success();
+    wait_until("the old reading has expired", async || {
+        ensure!(client.get(&old_key).await?.is_none());
+        Ok(())
+    })
+    .await;
+    let output = cluster.run_dorado("scan --since 2019-01-01 --timeout-ms 60000").await;
+    output.assert_exit(0, "may have expired");
+    assert!(cluster.run_dorado("scan --last 1d --timeout-ms 60000").await.stderr.is_empty());
 }
 
 #[tokio::test]

@@ -54,12 +54,14 @@ pub struct StationReader<'a> {
 impl StationReader<'_> {
     /// Returns the summary, in which only the gaps are meaningful.
     pub async fn send_rows(&self) -> ScanSummary {
-        let interval = self.find_interval(self.question.period).intersect(&self.question.bounds);
+        let period_keys = self.find_interval(self.question.period);
+        let interval = period_keys.intersect(&self.question.bounds);
         match &self.question.rows {
             _ if interval.is_empty() => ScanSummary::default(),
             Rows::All => self.send_readings(interval).await,
             Rows::Latest => self.send_latest_reading(interval).await,
-            Rows::Statistics(aggregation) => self.send_statistics(interval, aggregation).await,
+            // The bounds select whole buckets.
+            Rows::Statistics(aggregation) => self.send_statistics(period_keys, aggregation).await,
         }
     }
 
@@ -214,7 +216,9 @@ impl StationReader<'_> {
         let (mut records, mut byte_count) = (Vec::new(), 0);
         for (bucket, value) in rows {
             let keys = find_bucket_keys(self.station, &bucket);
-            if !summary.missing.iter().any(|gap| gap.interval.overlaps(&keys)) {
+            if keys.overlaps(&self.question.bounds)
+                && !summary.missing.iter().any(|gap| gap.interval.overlaps(&keys))
+            {
                 byte_count += size_of::<Record>() + keys.start.len() + value.capacity();
                 records.push(Record {
                     key: keys.start,

@@ -75,7 +75,12 @@ pub async fn handle_update(node: Node, mut request: ApiRequest) -> ApiResult {
             name: update.name.clone().or(old.name),
         })
     };
-    Ok(Json(replace_entry(&node, &station, merge, request.timeout).await?).into_response())
+    let is_whole = matches!(
+        update,
+        StationDetails { latitude: Some(_), longitude: Some(_), elevation: Some(_), name: Some(_) }
+    );
+    Ok(Json(replace_entry(&node, &station, merge, is_whole, request.timeout).await?)
+        .into_response())
 }
 
 /// Remove a station from the registry. Its readings stay.
@@ -86,7 +91,7 @@ pub async fn handle_update(node: Node, mut request: ApiRequest) -> ApiResult {
 )]
 pub async fn handle_remove(node: Node, request: ApiRequest) -> ApiResult {
     let station = parse_station(&request)?;
-    Ok(Json(replace_entry(&node, &station, |_| None, request.timeout).await?).into_response())
+    Ok(Json(replace_entry(&node, &station, |_| None, true, request.timeout).await?).into_response())
 }
 
 fn parse_station(request: &ApiRequest) -> Result<String, ApiError> {
@@ -98,15 +103,18 @@ fn parse_station(request: &ApiRequest) -> Result<String, ApiError> {
     Ok(station.to_owned())
 }
 
-/// Returns the new entry, or the old one if `change` removes it.
+/// Returns the new entry, or the old one if `change` removes it. A change that `is_whole` keeps nothing of the old
+/// one, so it also replaces an unavailable entry, which counts as empty.
 async fn replace_entry(
     node: &Node,
     station: &str,
     change: impl Fn(StationDetails) -> Option<StationDetails>,
+    is_whole: bool,
     timeout: Duration,
 ) -> Result<StationDetails, ApiError> {
     let mut has_written_index = false;
-    let result = write_entry(node, station, change, timeout, &mut has_written_index).await;
+    let result =
+        write_entry(node, station, change, is_whole, timeout, &mut has_written_index).await;
     // Every other code promises that nothing was written. Another update may rely on the index key.
     result.map_err(|error| match has_written_index {
         true => ApiError {
@@ -124,6 +132,7 @@ async fn write_entry(
     node: &Node,
     station: &str,
     change: impl Fn(StationDetails) -> Option<StationDetails>,
+    is_whole: bool,
     timeout: Duration,
     has_written_index: &mut bool,
 ) -> Result<StationDetails, ApiError> {
@@ -134,11 +143,22 @@ async fn write_entry(
     };
     let find_index_key = |position| format_index_key(position, station);
     for _ in 0..MAX_ATTEMPT_COUNT {
-        let stored = node.get(key.clone(), timeout).await?;
+        let (stored, is_unread) = match node.get(key.clone(), timeout).await {
+            Err(RequestError::Unavailable(_)) if is_whole => (None, true),
+            Err(RequestError::Unavailable(cause)) => {
+                return Err(ErrorCode::Unavailable.with_message(format!(
+                    "{cause}; if the entry stays unavailable, set all of {}",
+                    MEMBER_NAMES.join(", ")
+                )));
+            }
+            result => (result?, false),
+        };
         let condition = match &stored {
             Some(record) => Condition::HasVersion(record.version),
             None => match node.read_bases(std::slice::from_ref(&key), timeout).await?[0] {
-                base if base.entry.is_some_and(|entry| !entry.is_tombstone) => continue,
+                base if !is_unread && base.entry.is_some_and(|entry| !entry.is_tombstone) => {
+                    continue;
+                }
                 base => Condition::HasBase(base.version),
             },
         };
@@ -150,7 +170,7 @@ async fn write_entry(
             new_position.map_err(|cause| ErrorCode::InvalidBody.with_message(cause))?;
         let new_index_key = new_position.flatten().map(find_index_key);
         let old_index = match find_position(&old).map(find_index_key) {
-            Some(key) if new.is_none() => node.get(key, timeout).await?,
+            Some(key) if new.is_none() => node.get(key, timeout).await.ok().flatten(),
             _ => None,
         };
         if let Some(index_key) = &new_index_key {

@@ -55,6 +55,8 @@ pub struct Entries {
     pub stations: Vec<(String, StationDetails)>,
     /// The whole interval if a part of the registry is unreadable, as any station may be in that part.
     pub missing: Option<MissingInterval>,
+    /// The keys of the registry that its scans could not read.
+    pub registry_gaps: Vec<MissingInterval>,
     pub closed_losses: Vec<ClosedLoss>,
     /// The start of the first station beyond the limit.
     pub next_key: Option<Key>,
@@ -79,6 +81,7 @@ impl Entries {
 
     fn add_summary(&mut self, summary: ScanSummary, bounds: &KeyInterval) {
         summary.missing.iter().for_each(|gap| self.add_failure(bounds, &gap.reason));
+        self.registry_gaps.extend(summary.missing);
         self.closed_losses.extend(summary.closed_losses);
     }
 

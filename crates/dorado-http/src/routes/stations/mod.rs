@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use self::skip_scan::{CONCURRENT_SCAN_COUNT, FoundStations, find_stations};
 use super::{
     registry::{RegionParameters, parse_region, read_entries, search_region},
-    scan::{convert_closed_loss, convert_missing_interval},
+    scan::{convert_closed_loss, convert_missing_interval, format_expiry_time},
 };
 use crate::request::{ApiRequest, ApiResult};
 
@@ -77,6 +77,7 @@ pub async fn handle_stations(node: Node, request: ApiRequest) -> ApiResult {
         complete: missing.is_empty(),
         missing: missing.into_iter().map(convert_missing_interval).collect(),
         closed_losses: closed_losses.into_iter().map(convert_closed_loss).collect(),
+        expired_before: format_expiry_time(lister.get_expiry_time_s()),
         next_key: next_key.as_ref().map(Key::to_string),
     };
     Ok((Extension(Arc::new(charge)), Json(page)).into_response())
@@ -161,7 +162,12 @@ impl Lister {
         let next_keys = [found.next_key, entries.next_key, members.keys().nth(limit).cloned()];
         let next_key = next_keys.into_iter().flatten().min();
         members.retain(|start, _| next_key.as_ref().is_none_or(|next| start < next));
-        let missing = found.missing.into_iter().chain(entries.missing).collect();
+        // Without a region, a gap in the registry hides no station that has a key.
+        let registry_gaps = match region {
+            Some(_) => Vec::from_iter(entries.missing),
+            None => entries.registry_gaps,
+        };
+        let missing = found.missing.into_iter().chain(registry_gaps).collect();
         PageMembers { members: members.into_values().collect(), missing, next_key }
     }
 
