@@ -15,7 +15,8 @@ to a file without columns. A key of the year 0 is no reading's, and an entry has
 doubled in CSV, beyond the limit of a table, so such text is now in base64.
 
 **What remains.** A station within the limits still widens every row of a table by up to 2,048 nulls, and two such stations can use all columns. Later
-stations' new fields are then in `$text`.
+stations' new fields are then in `$text`. CSV and Arrow need a cell for each null, so only fewer columns help. A quota that shrinks with the number of rows would move ordinary readings of a long
+table to `$text` without an error, and a fixed lower one only moves the limit. So the 400 stays, and names the formats that work.
 
 **Tests.** `large_readings`, `readings_without_room_for_columns_are_exported_and_restored`, `registry::long_value_is_no_entry` and
 `test_value_at_the_limit_of_floats_is_plotted`.

@@ -1,6 +1,7 @@
 """What both clients do when their connection or their peer fails."""
 
 import ctypes
+import re
 import socket
 import socketserver
 import struct
@@ -61,15 +62,18 @@ def test_response_that_ends_in_its_headers_is_an_error(cluster, client):
 def test_new_client_prefers_a_peer_without_unreadable_ranges(cluster):
     has_isolated_answered = threading.Event()
 
+    def set_unreadable_count(response, count):
+        return re.sub(rb'(?<="unreadable_range_count":)\d', b"%d" % count, response)
+
     def report_isolation(response):
         has_isolated_answered.set()
-        return response.replace(b'"unreadable_range_count":0', b'"unreadable_range_count":1')
+        return set_unreadable_count(response, 1)
 
     def answer_last(response):
         has_isolated_answered.wait(LONG_TIMEOUT_SECONDS)
         has_isolated_answered.clear()
-        time.sleep(0.2)
-        return response
+        time.sleep(0.1)
+        return set_unreadable_count(response, 0)
 
     api = cluster.peers[0]["api"]
     with (

@@ -285,7 +285,9 @@ impl Layout {
         let first_day = match self.time_indices[..] {
             [index] => parse_month(cells[index].get_text())?.1,
             [year, month] if self.count_date_columns(cells) == 2 => {
-                parse_month(&format!("{}-{}", cells[year].get_text(), cells[month].get_text()))?.1
+                let [year, month] =
+                    [year, month].map(|index| trim_fraction(cells[index].get_text()));
+                parse_month(&format!("{year}-{month}"))?.1
             }
             _ => return None,
         };
@@ -294,15 +296,12 @@ impl Layout {
 
     /// Returns 3 if the date is a year, a month and a day, 2 if it has no day, and otherwise 1.
     fn count_date_columns(&self, cells: &[Cell]) -> usize {
-        let is_short_year = |text: &str| {
-            self.has_year_header && self.has_month_header && expand_year(text).is_some()
-        };
-        match self.time_indices[..] {
-            [year_index, _, _, ..] if cells[year_index].get_text().len() == 4 => 3,
-            [year_index, _, _, ..] if is_short_year(cells[year_index].get_text()) => 3,
-            [year_index, _] if self.has_month_header && cells[year_index].get_text().len() == 4 => {
-                2
-            }
+        let year = self.time_indices.first().map_or("", |at| trim_fraction(cells[*at].get_text()));
+        let is_short_year =
+            || self.has_year_header && self.has_month_header && expand_year(year).is_some();
+        match self.time_indices.len() {
+            3.. if year.len() == 4 || is_short_year() => 3,
+            2 if year.len() == 4 && self.has_month_header => 2,
             _ => 1,
         }
     }
@@ -315,6 +314,11 @@ impl Layout {
         let mut parts: Vec<&str> =
             self.time_indices.iter().map(|at| cells[*at].get_text()).collect();
         let date_column_count = self.count_date_columns(cells);
+        if date_column_count > 1 {
+            // The fraction of an hour may be its minutes.
+            let whole_parts = parts.iter_mut().enumerate().filter(|(index, _)| *index != 3);
+            whole_parts.for_each(|(_, part)| *part = trim_fraction(part));
+        }
         if let Some(time_of_day) = time_of_day {
             parts[date_column_count] = time_of_day;
         }
@@ -343,6 +347,11 @@ impl Layout {
             .chain(zone)
             .fold(time, |time, suffix| format!("{time} {suffix}").into())
     }
+}
+
+/// Returns `2026` for `2026.0`, as a data frame writes each integer of a column that has a missing value.
+fn trim_fraction(text: &str) -> &str {
+    text.strip_suffix(".0").unwrap_or(text)
 }
 
 /// Returns the year from 1969 to 2068 that ends with `text`, if that is two digits.

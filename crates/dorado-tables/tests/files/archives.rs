@@ -77,6 +77,22 @@ fn columns_that_spell_a_format_are_the_time() {
 }
 
 #[test]
+fn parts_of_a_time_may_be_floats() {
+    let contents = "year,month,day,hour,minute,t\n2026.0,7.0,1.0,12.0,10.0,1\n";
+    assert_eq!(import_times(contents, &create_options()), ["2026-07-01T12:10"]);
+    assert_eq!(
+        import_times("year,month,t\n2026.0,7.0,1\n", &create_options()),
+        ["2026-07-01T00:00"]
+    );
+}
+
+#[test]
+fn table_with_a_blank_first_column_is_not_empty() {
+    let contents = ";time;t\n;2026-07-01 12:10;1\n\n";
+    assert_eq!(import_times(contents, &create_options()), ["2026-07-01T12:10"]);
+}
+
+#[test]
 fn database_with_a_hot_journal_has_its_committed_rows_and_stays_unchanged() {
     let directory = tempfile::tempdir().unwrap();
     let get_path = |name: &str| directory.path().join(name);

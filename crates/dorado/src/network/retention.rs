@@ -1,5 +1,7 @@
 //! `dorado network retention`.
 
+use std::time::Duration;
+
 use anyhow::{Context, ensure};
 use dorado_client::{Client, RangeState, ScanParameters, Station, Timestamp};
 use dorado_core::{
@@ -18,6 +20,8 @@ use crate::{
 };
 
 const DAY_S: u64 = 24 * 60 * 60;
+const MAX_SURVEY_COUNT: usize = 8;
+const SURVEY_PAUSE: Duration = Duration::from_secs(1);
 
 /// The subcommands of `dorado network retention`.
 #[derive(clap::Subcommand)]
@@ -177,6 +181,17 @@ async fn print_deletions(client: &Client, policy: &RetentionPolicy) -> anyhow::R
 /// Fails unless the peer reaches most holders of most ranges. Only one side of a partition can, and its policy is
 /// the one by which readings expire. Another side's periods may have been replaced.
 async fn require_majority(client: &Client) -> anyhow::Result<()> {
+    // Busy holders can miss one survey.
+    for _ in 1..MAX_SURVEY_COUNT {
+        if survey_majority(client).await.is_ok() {
+            return Ok(());
+        }
+        tokio::time::sleep(SURVEY_PAUSE).await;
+    }
+    survey_majority(client).await
+}
+
+async fn survey_majority(client: &Client) -> anyhow::Result<()> {
     let (mut range_count, mut reached_count, mut is_known) = (0, 0, true);
     let mut next_key = Some(String::new());
     while let Some(start) = next_key {

@@ -159,7 +159,7 @@ pub fn read_rows(
         start = start[length..].trim_ascii_start();
     }
     match start {
-        [] => bail!("file is empty"),
+        [] if sample.trim_ascii().is_empty() => bail!("file is empty"),
         [b'{', ..] => json::read_rows(text, sink),
         [b'[', rest @ ..] if rest.trim_ascii_start().starts_with(b"{") => {
             bail!("file is a JSON array, expected one object on each line, as `jq -c '.[]'` writes")
