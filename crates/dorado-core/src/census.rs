@@ -238,6 +238,7 @@ mod tests {
             contact: Contact { id, address: ([192, 0, 2, 1], 7400).into() },
             position: format!("{index:05}").into(),
             zone: String::new(),
+            source_ip: Default::default(),
             capacity_bytes: None,
             uplink_bytes_per_second: None,
             version: 1,

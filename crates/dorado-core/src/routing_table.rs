@@ -3,7 +3,10 @@
 //! The table is bounded. It has every peer of a small network, and those within its [`Horizon`] of
 //! a large one.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    net::IpAddr,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +15,8 @@ use crate::{
     horizon::{Horizon, MAX_ID_DISTANCE, compute_id_distance},
     quorum::SLOT_COUNT,
     ring::{Ring, RingEntry, RingPoint},
+    wire::Added,
+    zone::choose_default_zone,
 };
 
 /// The bits of a version that can identify the process that has issued it.
@@ -26,6 +31,8 @@ pub struct PeerRecord {
     pub position: Key,
     /// Its failure domain, or empty for one of its own.
     pub zone: String,
+    /// The public address of a peer without a configured zone, if that of `contact` is another: its relay's.
+    pub source_ip: Added<7402, IpAddr>,
     /// Its storage limit.
     pub capacity_bytes: Option<u64>,
     /// The rate at which it can send, if it knows one: its measured uplink, or else its upload limit.
@@ -200,6 +207,19 @@ impl RoutingTable {
         self.replace_record(record);
         if let Some(horizon) = self.horizon.as_ref().filter(|_| has_moved) {
             self.set_horizon(horizon.id_radius, true);
+        }
+    }
+
+    /// Gives this peer, which others see connect from `own_ip`, its [default zone](crate::zone).
+    pub fn update_default_zone(&mut self, own_ip: IpAddr) {
+        let others = self.list_others().filter(|record| !record.is_dead);
+        let get_ip =
+            |record: &PeerRecord| record.source_ip.0.unwrap_or(record.contact.address.ip());
+        let own = self.get_own_record();
+        let zone = choose_default_zone(own_ip, &Vec::from_iter(others.map(get_ip)), &own.zone);
+        let source_ip = Added(Some(own_ip).filter(|ip| *ip != own.contact.address.ip()));
+        if (&own.zone, own.source_ip) != (&zone, source_ip) {
+            self.update_own_record(|record| (record.zone, record.source_ip) = (zone, source_ip));
         }
     }
 

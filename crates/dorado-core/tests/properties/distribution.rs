@@ -19,6 +19,7 @@ fn build_record(rank: usize) -> PeerRecord {
         contact: build_hashed_contact(rank),
         position: format_position(rank),
         zone: String::new(),
+        source_ip: Default::default(),
         capacity_bytes: Some(1_000),
         uplink_bytes_per_second: Some(1_000),
         version: 1,

@@ -18,6 +18,7 @@ fn build_record(index: usize, version: u64, is_dead: bool) -> PeerRecord {
         zone,
         contact,
         position,
+        source_ip: Default::default(),
         capacity_bytes: None,
         uplink_bytes_per_second: None,
         version,
@@ -33,6 +34,26 @@ fn exchange_records(tables: &mut [RoutingTable], sender: usize, receiver: usize)
     let records: Vec<_> = tables[sender].list_changes(0).cloned().collect();
     let corrections = tables[receiver].merge_records(&records);
     tables[sender].merge_records(&corrections);
+}
+
+#[test]
+fn clients_of_one_relay_get_the_zones_of_their_own_addresses() {
+    let create_table = |index: usize| {
+        let mut record = build_record(index, 1, false);
+        record.contact.address = ([203, 0, 113, 1], 7400).into();
+        RoutingTable::new(record, 64)
+    };
+    let mut tables = Vec::from_iter((0..14).map(create_table));
+    for _ in 0..2 {
+        for index in 0..tables.len() {
+            let own_ip =
+                if index < 2 { [198, 51, 100, index as u8] } else { [10, index as u8, 0, 1] };
+            tables[index].update_default_zone(own_ip.into());
+            (0..tables.len()).for_each(|other| exchange_records(&mut tables, index, other));
+        }
+    }
+    let zones = Vec::from_iter(tables.iter().map(|table| &table.get_own_record().zone[..]));
+    assert_eq!(zones[..3], ["198.51.0.0/16", "198.51.0.0/16", ""]);
 }
 
 proptest! {

@@ -2,7 +2,7 @@
 
 use std::{net::IpAddr, sync::Arc};
 
-use dorado_core::{Contact, zone::choose_default_zone};
+use dorado_core::Contact;
 use dorado_net::{Destination, TrafficClass};
 
 use super::Ring;
@@ -50,12 +50,7 @@ impl Ring {
         if last_inputs.replace(inputs) == Some(inputs) {
             return;
         }
-        let others = table.list_others().filter(|record| !record.is_dead);
-        let others: Vec<_> = others.map(|record| record.contact.address.ip()).collect();
-        let zone = choose_default_zone(own, &others, &table.get_own_record().zone);
-        if table.get_own_record().zone != zone {
-            table.update_own_record(|record| record.zone = zone);
-        }
+        table.update_default_zone(own);
     }
 
     /// Returns once this peer has an address. A record without one would be reported dead. The

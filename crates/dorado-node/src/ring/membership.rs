@@ -73,6 +73,7 @@ impl Membership {
             contact: config.contact,
             position: saved.position.clone(),
             zone: config.zone.clone(),
+            source_ip: Default::default(),
             capacity_bytes: config.store.storage_limit_bytes,
             uplink_bytes_per_second: config.upload_bytes_per_second,
             version: saved.record_version + 1,

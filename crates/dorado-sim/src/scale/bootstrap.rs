@@ -122,6 +122,7 @@ impl Run<'_> {
             contact: get_contact(&network, index),
             position: positions[index].clone(),
             zone: self.config.zone.clone(),
+            source_ip: Default::default(),
             uplink_bytes_per_second: self.config.upload_bytes_per_second,
             capacity_bytes: self.config.store.storage_limit_bytes,
             version: 1,
