@@ -171,12 +171,18 @@ impl NodeArguments {
     }
 
     /// Returns the limits of the flags, or else of the profile. Beyond loopback, the download limit
-    /// is at most the rate that the upload limit can acknowledge.
+    /// is at most the rate that the upload limit can acknowledge. A small monthly limit also bounds it.
     pub fn get_limits(&self) -> Limits {
         let mut limits = self.limits.resolve_limits(self.get_profile());
         if let Some(upload) = limits.upload_bytes_per_second.filter(|_| !self.is_loopback_only()) {
             let download = limits.download_bytes_per_second.get_or_insert(u64::MAX);
             *download = upload.saturating_mul(MAX_DOWNLOAD_RATIO).min(*download);
+        }
+        if let Some(max_rate) =
+            limits.monthly_bytes.and_then(super::monthly_limit::compute_max_download_rate)
+        {
+            let download = limits.download_bytes_per_second.get_or_insert(max_rate);
+            *download = max_rate.min(*download);
         }
         limits
     }
@@ -291,6 +297,20 @@ mod tests {
             arguments.advertise = Some(NamedAddress { name: "example.org:7400".into(), addresses });
             let address = arguments.get_advertised_address().unwrap();
             assert_eq!(address.to_string(), expected_address);
+        }
+    }
+
+    #[test]
+    fn small_monthly_limit_bounds_the_download_limit() {
+        for (flags, expected_rate) in [
+            ("--monthly-limit 40MB", Some(12_000_000)),
+            ("--monthly-limit 40MB --download-limit 10Gbit", Some(12_000_000)),
+            ("--monthly-limit 40MB --download-limit 8Mbit", Some(1_000_000)),
+            ("--monthly-limit 200GB", None),
+        ] {
+            let command = format!("node --listen 127.0.0.1:7400 {flags}");
+            let limits = NodeArguments::parse_from(command.split(' ')).get_limits();
+            assert_eq!(limits.download_bytes_per_second, expected_rate, "{flags}");
         }
     }
 

@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 
 /// The traffic that may pass between the last poll and the closing of the connections.
 const STOP_MARGIN_BYTES: u64 = 6_000_000;
+/// The most that waits in the sockets of a peer without a download limit: 64 full receive buffers of Linux.
+const MAX_UNREAD_BYTES: u64 = 400_000_000;
+/// The credit of a download limit covers less than the inverse of this, in seconds.
+const MARGINS_PER_SECOND: u64 = 2;
 /// The share of the limit by which the traffic may be ahead of an even pace.
 const PACE_SLACK: f64 = 0.05;
 /// The time for which a handoff is assumed to share the link with the present traffic.
@@ -47,6 +51,17 @@ fn find_month(time: Timestamp) -> (i32, f64) {
     (month, time.duration_since(start).div_duration_f64(length))
 }
 
+fn compute_margin_bytes(limit_bytes: u64) -> u64 {
+    STOP_MARGIN_BYTES.min(limit_bytes / 4).max(limit_bytes / 50)
+}
+
+/// Returns the download limit that keeps the unread bytes within the margin of `limit_bytes`, if one is needed.
+/// They have crossed the link before they count, and only a download limit makes their senders wait for credit.
+pub fn compute_max_download_rate(limit_bytes: u64) -> Option<u64> {
+    let margin_bytes = compute_margin_bytes(limit_bytes);
+    (margin_bytes < MAX_UNREAD_BYTES).then_some(MARGINS_PER_SECOND * margin_bytes)
+}
+
 impl MonthlyUsage {
     pub fn new(time: Timestamp) -> MonthlyUsage {
         MonthlyUsage { month: find_month(time).0, used_bytes: 0, withdrawal_limit_bytes: 0 }
@@ -71,8 +86,7 @@ impl MonthlyUsage {
 
     /// Returns the traffic that is left before the peer goes offline.
     pub fn compute_remaining_bytes(&self, limit_bytes: u64) -> u64 {
-        let margin_bytes = STOP_MARGIN_BYTES.min(limit_bytes / 4).max(limit_bytes / 50);
-        (limit_bytes - margin_bytes).saturating_sub(self.used_bytes)
+        (limit_bytes - compute_margin_bytes(limit_bytes)).saturating_sub(self.used_bytes)
     }
 
     /// Returns the mode of a peer that holds `held_bytes`, and whose traffic is `bytes_per_second`.

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use self::budget::{MonthlyUsage, TrafficMode};
-pub use self::switch::TransportSwitch;
+pub use self::{budget::compute_max_download_rate, switch::TransportSwitch};
 use crate::files;
 
 const FORMAT_VERSION: u32 = 1;
