@@ -35,11 +35,29 @@ A window that shrinks with the delay was not built. The controller cannot tell a
 
 A peer's relayed traffic is at most the uplink of its own relay, although it could also use those of its receivers.
 
-## What remains
+## Many writers
 
-The last column, where handshakes through the relays already time out at the start of the network. The first second of the writers' puts fills the relays' queues
-before any report of the delay returns.
+The last column stayed open at first. With 8 writers on 2 relays, the failures lasted as long as the puts, while the relays were often half idle. A trace showed why:
+the senders learned of the overload from delay reports that waited in the same queue, so they took 6 s to slow down. The relays dropped whole flights meanwhile,
+and single streams then stalled for 5 to 12 s, which kept the rates at their floor.
+
+These are single runs. Each writer puts 1 MiB once in the first three rows, and 512 KiB in the others.
+
+| Design | Failed small requests | Their p99, s | Large puts, s |
+| --- | --- | --- | --- |
+| A, B and C | 53 of 324 | 7.5 | 26 to 56 |
+| And D: a long message does not use the rest of a short one's grant | 49 of 310 | 8.0 | 29 to 64, and one failed |
+| And E: the relay tells its senders their shares, after 120 ms of overload | 2 of 549 | 2.0 | 49 to 55 |
+| And F: a relay drops after 750 ms, not 250 | 0 of 271, 0 of 339 | 1.2, 1.4 | 12 to 26 |
+| E and F without D | 0 of 179 | 5.6 | 8 to 21 |
+
+D was the first guess, and gains nothing alone. At a sixteenth of 3 Mbit/s, a round of 14 short calls took 14 grants of 2.8 KB, or 1.8 s.
+
+A lower first rate after idleness was not built, because it would slow every relayed write and block in a network that has no overload.
+
+**Cost.** The senders of an overloaded relay use 65 to 90% of its uplink. A sender that uses its receiver's relay still has only C, and can now queue for 750 ms there.
 
 ## Tests
 
-`small_call_overtakes_a_transfer_through_a_slow_relay`, and those of `nat/relay_share.rs` and `quic/send_backlog.rs`.
+`small_call_overtakes_a_transfer_through_a_slow_relay`, and those of `nat/relay_share.rs` and `quic/send_backlog.rs`. For many writers: `overloaded_relay_divides_its_uplink_among_its_senders`,
+`long_message_does_not_use_the_grant_of_a_short_one`, and those of `nat/relay_overload.rs`.

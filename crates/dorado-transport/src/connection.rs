@@ -107,6 +107,8 @@ pub(crate) struct Status {
     pub has_outgoing_calls: bool,
     pub has_outgoing_foreground_calls: bool,
     pub has_incoming_calls: bool,
+    /// True if the control messages of the next batch do not wait for the upload limit.
+    pub is_control_expedited: bool,
     /// The sum of the outgoing calls' `reserved_bytes`.
     pub reserved_bytes: usize,
     /// `None` before the first answer.
@@ -117,6 +119,7 @@ struct State {
     phase: Phase,
     /// False until the handshake has ended.
     is_established: bool,
+    is_control_expedited: bool,
     outbox: Outbox,
     calls: FxHashMap<u32, OutgoingCall>,
     outgoing_call_counts: PerClass<usize>,
@@ -230,6 +233,7 @@ impl Connection {
         let state = Mutex::new(State {
             phase: Phase::Open,
             is_established: false,
+            is_control_expedited: false,
             outbox,
             calls: FxHashMap::default(),
             reserved_bytes: 0,
@@ -333,6 +337,14 @@ impl Connection {
         state.move_datagrams_to_outbox();
         unlock_and_wake(state);
         true
+    }
+
+    /// Sends the control messages that are queued now without waiting for the upload limit.
+    pub fn expedite_control_messages(&self) {
+        let mut state = self.state.lock();
+        state.is_control_expedited =
+            state.outbox.get_sendable_bytes()[TrafficClass::Control.get_priority_index()] > 0;
+        unlock_and_wake(state);
     }
 
     pub fn submit_ping(&self) {
@@ -460,6 +472,7 @@ impl Connection {
                 [TrafficClass::Foreground.get_priority_index()]
                 > 0,
             has_incoming_calls: state.incoming_call_counts != PerClass::default(),
+            is_control_expedited: state.is_control_expedited,
             reserved_bytes: state.reserved_bytes,
             round_trip: state.min_round_trip,
         }
@@ -467,10 +480,21 @@ impl Connection {
 
     /// Removes the next chunks to write, within the `allowances` of their classes. Also returns
     /// true if more could be sent.
-    pub fn pop_batch(&self, allowances: PerClass<usize>) -> (Vec<Chunk>, bool) {
+    ///
+    /// A limiter serves the shortest message first. So with `is_limited`, a long one does not use the
+    /// rest of that grant, or a round of 14 short calls would take 14 full grants.
+    pub fn pop_batch(
+        &self,
+        mut allowances: PerClass<usize>,
+        is_limited: bool,
+    ) -> (Vec<Chunk>, bool) {
         let mut batch = Vec::new();
         let mut state = self.state.lock();
+        if is_limited {
+            state.outbox.limit_to_short_messages(&mut allowances);
+        }
         state.outbox.pop_batch(allowances, MAX_IO_BYTES, &mut batch);
+        state.is_control_expedited &= allowances[TrafficClass::Control.get_priority_index()] == 0;
         for Chunk { header, .. } in batch.iter().filter(|chunk| chunk.header.remaining_bytes == 0) {
             if header.kind.is_answer() {
                 state.incoming_call_counts[header.class.get_priority_index()] -= 1;

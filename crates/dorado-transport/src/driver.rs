@@ -322,8 +322,11 @@ impl Driver {
         if self.stream.poll_flush(context)?.is_pending() {
             return Ok(());
         }
-        let allowances = self.reserve_upload(context, status.sendable_bytes);
-        let (mut batch, has_backlog) = self.receiver.connection.pop_batch(allowances);
+        let allowances = self.reserve_upload(context, status);
+        let (mut batch, has_backlog) = self
+            .receiver
+            .connection
+            .pop_batch(allowances, self.limiters.upload.is_applied_to(TrafficClass::Foreground));
         let is_reservation_used = !batch.is_empty();
         self.append_signals(context, status, &mut batch);
         if batch.is_empty() && allowances == PerClass::default() {
@@ -373,18 +376,18 @@ impl Driver {
     }
 
     /// Returns the bytes that each class may send now.
-    fn reserve_upload(
-        &mut self,
-        context: &mut Context,
-        sendable_bytes: PerClass<usize>,
-    ) -> PerClass<usize> {
+    fn reserve_upload(&mut self, context: &mut Context, status: &Status) -> PerClass<usize> {
         let connection = &self.receiver.connection;
         let max_batch_bytes = self.stream.socket.get_max_batch_bytes().unwrap_or(usize::MAX);
         TrafficClass::ALL.map(|class| {
             let index = class.get_priority_index();
             let (throttle, max_bytes) =
-                (&self.limiters.upload, sendable_bytes[index].min(max_batch_bytes));
+                (&self.limiters.upload, status.sendable_bytes[index].min(max_batch_bytes));
             if max_bytes == 0 || !throttle.is_applied_to(class) {
+                return max_bytes;
+            }
+            if class == TrafficClass::Control && status.is_control_expedited {
+                throttle.limit.iter().for_each(|limiter| limiter.settle_reservation(0, max_bytes));
                 return max_bytes;
             }
             let remaining_bytes = connection.get_shortest_remainder(class);

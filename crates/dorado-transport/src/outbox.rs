@@ -299,6 +299,18 @@ impl Outbox {
         short_bytes.or_else(get_shortest).unwrap_or(0)
     }
 
+    /// Lowers each of `allowances` to the short messages of its class, if those go before a long one.
+    pub fn limit_to_short_messages(&self, allowances: &mut PerClass<usize>) {
+        for (queue, allowance) in self.queues.iter().zip(allowances) {
+            if queue.started_messages.is_empty() || queue.short_run_bytes >= CHUNK_BYTES {
+                continue;
+            }
+            let lengths = queue.short_messages.iter().map(Message::get_queued_bytes);
+            let short_bytes = lengths.take(*allowance / HEADER_BYTES).reduce(|x, y| x + y);
+            *allowance = short_bytes.unwrap_or(usize::MAX).min(*allowance);
+        }
+    }
+
     pub fn add_credit(&mut self, class: TrafficClass, byte_count: u32) {
         let credit_bytes = &mut self.credit_bytes[class.get_priority_index()];
         *credit_bytes = credit_bytes.saturating_add_unsigned(byte_count as usize);

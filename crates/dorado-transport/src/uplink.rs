@@ -17,6 +17,7 @@ use std::{
     time::Duration,
 };
 
+use dorado_net::CallError;
 use futures::future::try_join_all;
 use rand::seq::SliceRandom;
 use tokio::{
@@ -53,6 +54,8 @@ const SAMPLE_COUNTS: std::ops::RangeInclusive<usize> = 3..=5;
 /// A sample that differs from the estimate by this factor is soon followed by another.
 const MAX_SAMPLE_RATIO: f64 = 1.3;
 const SHORT_INTERVAL: Duration = Duration::from_secs(2);
+/// The interval while the estimate rises. Each probe doubles the rate at most.
+const RISING_INTERVAL: Duration = Duration::from_millis(200);
 const LONG_INTERVAL: Duration = Duration::from_secs(300);
 /// The long interval after an overflow, whose cause may be brief. It doubles with each use.
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(8);
@@ -127,6 +130,12 @@ impl Estimator {
         self.samples.back().map_or(self.limit, |sample| self.limit.min(2.0 * sample))
     }
 
+    /// Returns true if the last sample is well above the estimate.
+    fn is_rising(&self) -> bool {
+        let pair = self.samples.back().zip(self.get_estimate());
+        pair.is_some_and(|(sample, estimate)| *sample >= MAX_SAMPLE_RATIO * estimate)
+    }
+
     /// Replaces the samples, because the router's queue has overflowed while the link carried `carried_rate`.
     fn record_overflow(&mut self, carried_rate: f64) {
         let rate = (DRAIN_FACTOR * carried_rate).min(self.get_estimate().unwrap_or(self.limit));
@@ -175,6 +184,15 @@ impl Markers {
     }
 }
 
+/// Makes an empty call. At a low rate, its wait for this peer's own limiter would look like a queue at the link.
+pub(crate) fn send_marker(
+    connection: &Arc<Connection>,
+) -> impl Future<Output = Result<(), CallError>> + use<> {
+    let call = send_padding(connection, 0);
+    connection.expedite_control_messages();
+    call
+}
+
 /// The connections of one probe.
 struct Probe {
     marked: Vec<Arc<Connection>>,
@@ -200,7 +218,7 @@ impl Probe {
     fn send_markers(&self, shared: &Shared) -> JoinHandle<Option<Markers>> {
         let counters = shared.sent_bytes.iter().chain([&shared.nat.forwarded_bytes]);
         let sent_bytes = counters.map(|counter| counter.load(Ordering::Relaxed)).sum();
-        let calls = self.marked.iter().map(|connection| send_padding(connection, 0));
+        let calls = self.marked.iter().map(send_marker);
         let answers = try_join_all(calls.map(|call| async {
             timeout(MARKER_TIMEOUT, call).await.unwrap_or(Ok(())).map(|()| Instant::now())
         }));
@@ -262,8 +280,11 @@ pub(crate) async fn run_uplink_probes(shared: Arc<Shared>, link_share: Arc<LinkS
     let limit = limiter.get_bytes_per_second();
     let mut estimator = Estimator { limit, samples: VecDeque::new() };
     let (mut short_interval_count, mut long_interval) = (0, LONG_INTERVAL);
+    let mut is_rising = false;
     loop {
-        let interval = if short_interval_count < MAX_SHORT_INTERVAL_COUNT {
+        let interval = if std::mem::take(&mut is_rising) {
+            RISING_INTERVAL
+        } else if short_interval_count < MAX_SHORT_INTERVAL_COUNT {
             SHORT_INTERVAL
         } else {
             short_interval_count = 0;
@@ -272,9 +293,14 @@ pub(crate) async fn run_uplink_probes(shared: Arc<Shared>, link_share: Arc<LinkS
         };
         tokio::select! {
             train = wait_and_probe(&shared, limiter, interval, estimator.get_probe_rate()) => {
+                let earlier_samples = estimator.samples.clone();
                 let is_confirmed = train.is_some_and(|train| estimator.record_train(train));
-                short_interval_count =
-                    if is_confirmed { MAX_SHORT_INTERVAL_COUNT } else { short_interval_count + 1 };
+                // The median follows within 3 samples, and they cannot double beyond the limit.
+                is_rising = estimator.samples != earlier_samples && estimator.is_rising();
+                short_interval_count = match is_confirmed {
+                    true => MAX_SHORT_INTERVAL_COUNT,
+                    false => short_interval_count + u32::from(!is_rising),
+                };
                 tracing::debug!(?train, samples = ?estimator.samples, "probed the uplink");
             }
             Ok(()) = overflow_rate.changed() => {

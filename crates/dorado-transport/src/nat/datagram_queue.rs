@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use crate::outbox::Message;
 
 /// A datagram is dropped if the oldest one of its flow has waited this long.
-const MAX_DELAY: Duration = Duration::from_millis(250);
+const MAX_DELAY: Duration = Duration::from_millis(750);
 /// The limit on the payload bytes of all flows.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 const MAX_FLOW_COUNT: usize = 1024;

@@ -19,9 +19,13 @@ use iroh::endpoint::transports::{
     CustomEndpoint, CustomSender, CustomTransport, RecvInfo, Transmit,
 };
 use iroh_base::CustomAddr;
-use tokio::sync::mpsc;
+use tokio::{sync::mpsc, time::Instant};
 
-use super::{relay_load::measure_free_rate, routes::Announcement};
+use super::{
+    relay_load::measure_free_rate,
+    routes::Announcement,
+    service::{Request, call_connection},
+};
 use crate::{
     connection::Connection,
     frame::{CHUNK_BYTES, FrameKind},
@@ -96,7 +100,21 @@ pub(crate) fn forward_datagram(
         shared.record_use(connection);
         shared.nat.forwarded_bytes.fetch_add(contents.len() as u64, Ordering::Relaxed);
     }
+    drop(pool);
+    limit_senders(shared, sender, contents.len());
     Ok(())
+}
+
+/// Records a frame of `sender`, and tells the senders their rates if they overload this relay.
+fn limit_senders(shared: &Shared, sender: PeerId, byte_count: usize) {
+    let Some(limiter) = &shared.upload_limiter else { return };
+    let (uplink_rate, now) = (limiter.get_bytes_per_second(), Instant::now());
+    let limit = shared.nat.overload_meter.lock().record_frame(sender, byte_count, uplink_rate, now);
+    let Some((senders, rate)) = limit else { return };
+    let pool = shared.pool.lock();
+    for connection in senders.into_iter().filter_map(|sender| pool.find_direct_connection(sender)) {
+        drop(call_connection::<()>(connection, &Request::LimitRate(rate)));
+    }
 }
 
 /// Passes a `Delivery` frame from `relay` to the QUIC endpoint.

@@ -20,6 +20,7 @@ mod recent_set;
 mod registration;
 mod relay_delay;
 mod relay_load;
+mod relay_overload;
 mod relay_share;
 mod routes;
 mod service;
@@ -173,6 +174,7 @@ pub(crate) struct Nat {
     /// True if clients should take any other relay.
     pub is_relay_withdrawn: AtomicBool,
     load_meter: Mutex<relay_load::LoadMeter>,
+    overload_meter: Mutex<relay_overload::OverloadMeter>,
     slow_relays: Mutex<relay_delay::SlowRelays>,
     /// The bytes of this peer's own relayed packets in both directions, since they were last checked.
     relayed_packet_bytes: AtomicU64,
@@ -220,6 +222,7 @@ impl Nat {
             routes: Mutex::default(),
             prepayment: Default::default(),
             relay_share: relay_share::RelayShare::new(),
+            overload_meter: relay_overload::OverloadMeter::new(tokio::time::Instant::now()).into(),
             is_relay_withdrawn: AtomicBool::new(false),
             load_meter: Mutex::new(relay_load::LoadMeter::new()),
             slow_relays: Mutex::default(),

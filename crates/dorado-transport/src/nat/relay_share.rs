@@ -3,7 +3,7 @@
 //! A relay cannot tell their messages apart, and each connection is one ordered stream. So a backlog in a
 //! relay or in a socket delays every message, and must stay in the outboxes, where short ones overtake.
 //! The rate starts at the uplink of the peer's own relay, and falls while frames arrive late, because others
-//! use that relay too. See `journal/bug-small-put-behind-relayed-put.md`.
+//! use that relay too. An overloaded relay also [names the rate](super::relay_overload). See `journal/bug-small-put-behind-relayed-put.md`.
 
 use std::{sync::Arc, time::Duration};
 
@@ -69,6 +69,21 @@ impl RelayShare {
         RelayShare {
             limiter: RateLimiter::new(INACTIVE_BYTES_PER_SECOND as u64),
             controller: Mutex::new(ShareController::new(Instant::now())),
+        }
+    }
+
+    #[cfg(test)]
+    pub fn get_share(&self) -> f64 {
+        self.controller.lock().share
+    }
+
+    /// Lowers the rate to `bytes_per_second`, from which it grows as after a queue.
+    pub fn lower_rate(&self, bytes_per_second: u64) {
+        let share = (bytes_per_second as f64 / self.limiter.get_bytes_per_second()).max(MIN_SHARE);
+        let controller = &mut *self.controller.lock();
+        if share < controller.share {
+            *controller = ShareController { share, ..ShareController::new(Instant::now()) };
+            self.limiter.set_share(share);
         }
     }
 

@@ -56,6 +56,8 @@ pub(super) enum Request {
     /// Asks a relay for the endpoint that a client has registered. The response is an
     /// `Option<PublicEndpoint>`.
     FindEndpoint(PeerId),
+    /// Tells a client that its relay is overloaded, and its share of that in bytes per second. The response is `()`.
+    LimitRate(u64),
 }
 
 /// How the peer that wants a connection is reached.
@@ -190,6 +192,13 @@ pub(crate) async fn answer_request(
         }
         Request::ReadObservation(nonce) => {
             wire::encode(&shared.nat.observations.lock().take_source(nonce))
+        }
+        Request::LimitRate(bytes_per_second) => {
+            // The limit applies to all relayed connections, so another peer's slow relay must not set it.
+            if shared.pool.lock().own_relay.is_some_and(|relay| relay.id == sender) {
+                shared.nat.relay_share.lower_rate(bytes_per_second);
+            }
+            wire::encode(&())
         }
         Request::Hello | Request::Padding(_) => wire::encode(&()),
         Request::Dial(contact) => {

@@ -267,3 +267,31 @@ async fn request_bytes_in_handlers_are_bounded() {
     assert!(join_all(held_calls).await.iter().all(Result::is_ok));
     start_call().await.unwrap();
 }
+
+#[tokio::test]
+async fn marker_of_an_uplink_probe_does_not_wait_for_the_upload_limit() {
+    let upload_bytes_per_second = Some(32_000);
+    let options = TransportOptions { upload_bytes_per_second, ..create_options(LONG_TIMEOUT) };
+    let (client, server) = (TestPeer::start_with(options).await, TestPeer::start().await);
+    client.assert_echo(server.destination).await;
+    let shared = client.get_shared();
+    let connection = shared.pool.lock().find_connection(server.destination).unwrap().clone();
+    shared.upload_limiter.as_ref().unwrap().settle_reservation(0, 1 << 30);
+    let marker = tokio::spawn(crate::uplink::send_marker(&connection));
+    wait_until("the marker is answered", || marker.is_finished()).await;
+    marker.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn long_message_does_not_use_the_grant_of_a_short_one() {
+    let outbox = Outbox::new(Arc::default(), TotalLimits::new(None));
+    let connection = Arc::new(crate::connection::Connection::new(0, outbox));
+    let _calls = [100_000, 300].map(|length| {
+        connection.submit_call(FrameKind::Request, Foreground, create_payload(0, length), None)
+    });
+    let call_ids = [(); 2].map(|()| {
+        let (batch, _) = connection.pop_batch([2048; _], true);
+        Vec::from_iter(batch.iter().map(|chunk| chunk.header.call_id))
+    });
+    assert_eq!(call_ids, [[2], [1]]);
+}

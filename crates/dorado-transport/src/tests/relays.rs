@@ -161,6 +161,21 @@ async fn small_call_overtakes_a_transfer_through_a_slow_relay() {
     assert_eq!(callee.get_request_count(), 2, "the transfer has ended first");
 }
 
+/// On loopback no delay is reported, so only the relay can lower the rates.
+#[tokio::test]
+async fn overloaded_relay_divides_its_uplink_among_its_senders() {
+    let relay = start_relay(1).await;
+    let callee = start_client(&relay).await;
+    let start_caller = |_| start_symmetric_client(&relay, create_options(LONG_TIMEOUT));
+    let callers = join_all((0..3).map(start_caller)).await;
+    let start_transfer = |caller: &TestPeer| {
+        caller.send_request(get_contact(&callee), create_sink_request(8_000_000))
+    };
+    let _transfers = Vec::from_iter(callers.iter().map(start_transfer));
+    let is_limited = |caller: &TestPeer| caller.get_shared().nat.relay_share.get_share() < 0.4;
+    wait_until("every caller has its share", || callers.iter().all(is_limited)).await;
+}
+
 #[tokio::test]
 async fn relayed_call_stays_within_the_upload_limit() {
     let [_relay, caller, callee] = start_relayed_pair().await;
