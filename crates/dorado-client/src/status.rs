@@ -12,7 +12,8 @@ use utoipa::ToSchema;
 pub struct Status {
     /// The peer.
     pub peer_id: String,
-    /// True once the peer has joined an initialized network, and has announced its start.
+    /// True once the peer has joined an initialized network, and has announced its start. False again
+    /// while no other peer answers.
     pub ready: bool,
     /// True once the peer has reached another peer, or has none to join.
     #[serde(default)]

@@ -160,6 +160,12 @@ impl PeerHealth {
         self.answer_times.contains_key(&peer)
     }
 
+    /// Returns true if peers have answered before, but none for longer than a silent one takes to fail.
+    pub fn is_isolated(&self, now: Duration) -> bool {
+        !self.last_answer_time.is_zero()
+            && now > self.last_answer_time + self.timing.silence_detection_time
+    }
+
     /// Returns true if others should be told that `peer` is dead. A peer that reaches nobody waits
     /// longer, because the fault is probably its own.
     pub fn should_report_death(&self, peer: PeerId) -> bool {

@@ -39,7 +39,7 @@ function findCondition({ status, ranges, peers, revoked, full }) {
   if (!status.joined) {
     return ["warning", "Not connected", "This peer has not reached another one, and keeps trying. If this lasts over a minute, “dorado doctor” names the cause."];
   }
-  if (!status.ready) return ["warning", "Waiting", "The network is not initialized yet."];
+  if (!status.ready) return ["warning", "Waiting", "The network is not initialized yet, or no other peer answers."];
   if (peerCount < FRAGMENT_COUNT) {
     const count = formatQuantity(peerCount - 1, "other peer");
     return ["critical", "Too few peers", `This peer reaches ${count}. Repair needs 14 in all. “dorado doctor” names the cause.`];

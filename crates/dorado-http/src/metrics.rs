@@ -113,7 +113,7 @@ type Sample = (&'static str, &'static str, u64);
 #[rustfmt::skip]
 fn list_gauges(status: &Status) -> [Sample; 29] {
     [
-        ("ready", "1 if the peer has joined an initialized network", status.ready.into()),
+        ("ready", "1 if the peer has joined an initialized network, and reaches it", status.ready.into()),
         ("joined", "1 if the peer has reached another, or has none to join", status.joined.into()),
         ("known_peers", "Live peers in the routing table", status.known_peer_count),
         ("revocations", "Revoked invitations, peers and credentials", status.revocation_count),

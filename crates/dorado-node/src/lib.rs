@@ -21,6 +21,7 @@ mod api;
 mod config;
 mod coordinator;
 mod holder;
+mod isolation;
 mod maintenance;
 mod memory_budget;
 mod metadata_record;

@@ -23,7 +23,7 @@ pub fn read_status(node: &Node) -> Status {
     let get_sent_bytes = |class: TrafficClass| status.traffic.sent_bytes[class.get_counter_index()];
     Status {
         peer_id: status.peer_id.to_string(),
-        ready: status.is_ready,
+        ready: status.is_ready && !node.is_isolated(),
         joined: status.has_joined,
         position: status.position.to_string(),
         known_peer_count: status.known_peer_count,

@@ -134,6 +134,24 @@ fn unresponsive_holder_does_not_delay_the_surveys_of_other_ranges() {
 }
 
 #[test]
+fn only_a_peer_that_has_lost_the_network_counts_as_isolated() {
+    run_on_range(15, async |cluster, _, outsiders| {
+        let list_isolated_peers = || {
+            Vec::from_iter((0..15).filter(|peer| cluster.get_node(*peer).unwrap().is_isolated()))
+        };
+        let others = Vec::from_iter((0..15).filter(|peer| *peer != outsiders[0]));
+        let partition = cluster.get_network().add_partition(&outsiders[..1], &others);
+        cluster.sleep(2 * FAILURE_TIMEOUT).await;
+        for _ in 0..20 {
+            cluster.sleep(FAILURE_TIMEOUT).await;
+            assert_eq!(list_isolated_peers(), [outsiders[0]]);
+        }
+        cluster.get_network().remove_fault(partition);
+        wait_until(cluster, "the peer has the network", || list_isolated_peers().is_empty()).await;
+    });
+}
+
+#[test]
 fn reads_avoid_silent_holders_before_they_are_suspected() {
     run_on_range(15, async |cluster, holders, outsiders| {
         let reader = outsiders[0];
