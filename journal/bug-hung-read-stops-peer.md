@@ -15,7 +15,7 @@ disk and repeating the handler would make about 25 synchronous callers asynchron
 thread switches and a copy, as does every read on a file system without `RWF_NOWAIT`. On tmpfs, an independent tester (a model) once
 measured 19 s of CPU for scans that took 2 s before, and on a disk 2.7 against 2.2 s.
 
-**What remains.** Each read below the timeout still delays the peer. Opening a file has no timeout. The timeout also
+**What remains.** Each read below the timeout still delays the peer. The timeout also
 [stopped the scrub](bug-slow-bad-sector-stops-scrub.md) at first.
 
 **Reopening.** A failed store was still opened again on the peer's thread. That is now a blocking job, so the failed peer keeps coordinating requests. A timeout was rejected,
@@ -23,4 +23,4 @@ because a slow disk would never open. A commit can now end while the regions are
 
 **Tests.** `device_errors::hung_read_times_out_and_loses_nothing` and the scenario `reads_of_the_disk_are_blocking_jobs` failed without the
 fix. The scenario used to infer the reading thread from a get that succeeded, and now records it.
-`reopening_on_a_hung_disk_does_not_stop_the_peer` failed before the reopening moved. `read_times_out_on_a_hung_open` shows what remains, and is expected to fail.
+`reopening_on_a_hung_disk_does_not_stop_the_peer` failed before the reopening moved. The opening of a file was [fixed later](bug-hung-open-stops-peer.md).

@@ -29,3 +29,15 @@ predecessor has one. I removed that rule. So a peer that is suspended before its
 With the descriptor's evidence alone, the script passed 30 of 30 runs.
 
 Tests: the one above, again without retries, and `only_a_sync_after_that_of_the_running_process_reveals_a_copy`.
+
+## A copy that ran only briefly
+
+An independent tester (a model) pointed at the remaining case. The original then stood in, although its copy may have acknowledged writes. A copy must enter a slot
+before it acknowledges anything, so the descriptor that names it is evidence enough, for that range. The original flags that one region, which needs no restart and no
+check for duplicates: as a stand-in it had voted too. The flag is saved, because the next epoch names the original again, before its Sync.
+
+I considered a part of the lineage id that copies share, so that a first answer could be believed. It would miss a copy that has told no witness.
+
+A copy that enters a slot and then exits now costs its original a Sync of that range. At most 8 holders can be flagged so, because each decision needs 6 others.
+
+Test: `process_whose_slot_a_copy_has_entered_does_not_stand_in`.

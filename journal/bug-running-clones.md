@@ -27,5 +27,4 @@ a power cut. No rule over disks and messages can therefore fix it. That needs an
 the process that exited.
 
 **Tests.** `restores::one_of_two_running_copies_of_a_directory_exits_and_does_not_start_again` on real processes, and
-`continuity::device_clone_is_a_copy_only_with_another_device_number_and_another_path` of the store. The scenario
-`witnesses::device_clones_on_both_sides_of_a_partition_do_not_fork_a_range` is expected to fail.
+`continuity::device_clone_is_a_copy_only_with_another_device_number_and_another_path` of the store. A [later rule](bug-restart-beyond-the-loss-budget.md) has narrowed what remains.

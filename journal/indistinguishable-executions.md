@@ -31,16 +31,36 @@ keep their later state beyond a partition in B. No holder is lost in A. **It hol
 
 - *A longer timeout* only requires a longer partition. Without any, A never serves.
 - *Asking other peers* is already done, and helps only if one of them has later state.
-- With 3 to 5 silent holders, premise 3 requires nothing, so serving is a choice. Refusing would need an operator after every power cut
-  that leaves 3 holders off, in order to catch 9 or more simultaneous rollbacks. `power_cut_that_destroys_five_peers_needs_no_operator` keeps that choice.
+- With 3 to 5 silent holders, premise 3 requires nothing. The range [now refuses](bug-restart-beyond-the-loss-budget.md), unless all but 2 witnesses answer.
+
+## A restart without witnesses
+
+`intact_range_recovers_from_a_power_cut_that_destroys_its_witnesses`. This is the same pair with more silent witnesses, read in the other direction. In A, a power cut
+destroys over 5 witnesses of each holder. In B, those run beyond a partition, and have declared the loss of the stopped holders and written. The holders' disks and
+messages are equal, so a rule either refuses A or serves stale values in B. B needs no rollback, only holders whose power returns before their uplink. The refusal is the lesser fault.
+The acceptance cannot know that nothing was lost either, so scans name a loss. No independent reviewer has checked this section.
+
+Both other thresholds were built, and run with the scenarios of witnesses and former holders:
+
+| Missing witnesses with which a holder resumes | Stale reads | Ranges that wait only for witnesses, if 25% or 35% of a large network stay off (computed) |
+| --- | --- | --- |
+| 5, as today | None | 1.9%, 40%. Another 11% and 36% have fewer than 9 holders. |
+| 7, a minority | `former_holders_that_restart_in_a_long_partition_cause_no_stale_read` on 6 of 20 seeds, and `former_holders_serve_nothing_although_witnesses_beside_them_never_stopped` on 1 | 0.001%, 1.2% |
+| All | Both of those, and `snapshots_wait_for_witnesses_that_stay_unreachable`, on the one seed that was run | None |
+
+The last column leaves out the [rule for 3 silent holders](bug-restart-beyond-the-loss-budget.md).
+
+- *Sessions of three hours* do not cause the wait by themselves. Answers add up while a holder runs, so a witness counts whenever it next starts. Only peers that are gone for good block a range.
+- *Letting new neighbours inherit the positions of departed witnesses* was not built. Placement spreads a range over zones, so an outage of 9 of its holders is one of most
+  peers. The survivors then cannot tell it from being the minority of a partition, whose new neighbours would inherit just as well.
 
 ## Clones beyond a partition
 
-`device_clones_on_both_sides_of_a_partition_do_not_fork_a_range`. In A, holders restart and the other side is destroyed. In B, their clones
+`ten_device_clones_do_not_fork_a_range`. In A, holders restart and the other side is destroyed. In B, their clones
 start on one side, and the originals run on the other. **It holds** for clones that equal their originals in all that a process can read.
 
 - *Larger quorums* change only the number. Premise 3 lets 12 holders serve, and two such sets share 10, so 10 clones fork any protocol.
-  That 4 suffice is the cost of quorums of 9, with which a range recovers from 5 lost holders.
+  That [7, and sometimes 4](bug-restart-beyond-the-loss-budget.md), suffice is the cost of quorums of 9, with which a range recovers from 5 lost holders.
 - *A lease on the peer's key* needs an authority, whose loss would break premise 3.
 - **Refuted in part: a clone on another machine** usually has another SMBIOS UUID. The store's mark now has the
   [machine's identity](machine-state.md#the-identity-of-the-machine), so such a clone counts as restored. The test remains for clones with an equal identity.
@@ -65,8 +85,7 @@ the holders are destroyed, and the operator declares the loss and writes. B is a
 declaration* only requires a longer partition.
 
 `former_holders_that_restart_with_most_of_their_witnesses_cause_no_stale_read`. Stopped holders have the same disks whether or not a loss was declared.
-In A none was, and two witnesses without a slot are destroyed. In B those two know the declaration and are partitioned. **It holds**, with the same
-choice for 3 to 5 silent holders as above.
+In A none was, and two witnesses without a slot are destroyed. In B those two know the declaration and are partitioned. **It holds** for 12 or more returning holders, as above.
 
 `peers_that_never_knew_the_silent_holders_declare_no_loss`. The operator's peers do see the same as if the last known holders had stopped without
 successors. **It is refuted** that the command must then proceed without `--force`. If fewer than 6 holders of the last known descriptor answer at its epoch, 9 others

@@ -48,7 +48,7 @@ These are [assumptions](../docs/design/guarantees.md#assumptions), and their two
 - A snapshot that includes the default directory, as of a whole machine, or of a peer in its default location.
 - A snapshot that is as recent as the record. That lags by a gossip interval, and after a power loss by the kernel's writeback delay.
 
-A system that generates `/etc/machine-id` at each boot on a persistent file system flags its peer at each boot, unless that can read the hardware identifier.
+A system that generates `/etc/machine-id` at each boot on a persistent file system flags its peer [once](bug-same-machine-counts-as-another.md), unless that can read the hardware identifier.
 
 ## Tests
 

@@ -139,6 +139,7 @@ MUTATIONS = {
         "!history.lacks_position(rank, shown.position, shown.incarnation, end)",
         "true",
     ),
+    "trust_stand_in_without_witnesses": ("dorado-core", "if answer_count < STORE_QUORUM", "if false"),
     "unnamed_restored_voter": ("dorado-core", "self.restored.contains(&incarnation)", "true"),
     "acknowledge_delete_at_9": (
         "dorado-node",
@@ -266,6 +267,7 @@ TESTS = {
     "unsynced_holder_answers": (*SCENARIOS, "former_holder_answers_no_read"),
     "skip_settled_counter_check": ("dorado-core", "--lib", "not_settled_before_a_purge"),
     "overlook_witnessed_position": (*SCENARIOS, "snapshots_are_recognized"),
+    "trust_stand_in_without_witnesses": (*SCENARIOS, "snapshots_wait_for_three_to_five"),
     "unnamed_restored_voter": ("dorado-core", "--lib", "restored_holder_that_the_proposer"),
     "propose_purged_version": (*SCENARIOS, "writer_that_a_purge_overtakes"),
     "keep_mark_of_lost_rows": (*SCENARIOS, "holders_that_lost_entries_count_in_no_quorum"),

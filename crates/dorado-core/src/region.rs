@@ -257,6 +257,18 @@ impl Region {
         is_later.then_some(slot.incarnation)
     }
 
+    /// Flags the region if another process of `peer` has entered its slot after the running one,
+    /// `incarnation`, was synced. That one may have acknowledged writes before any record of its Sync.
+    pub fn flag_if_displaced(&mut self, peer: PeerId, incarnation: Incarnation) {
+        let slot = self.descriptor.find_slot(peer).map(|index| &self.descriptor.slots[index]);
+        let is_displaced = slot.zip(self.synced_mark).is_some_and(|(slot, mark)| {
+            mark.incarnation == incarnation
+                && slot.incarnation != incarnation
+                && mark.get_generation() == self.descriptor.get_generation()
+        });
+        self.is_restored |= is_displaced && self.get_role(peer, incarnation) == Role::StandIn;
+    }
+
     /// Returns true if `peer` would lose its vote without `is_restored`, because it may not stand in.
     pub fn needs_flag_to_vote(&self, peer: PeerId) -> bool {
         let trusted = Region { is_restored: false, ..self.clone() };

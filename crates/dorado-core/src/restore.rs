@@ -15,7 +15,7 @@ use crate::{
     Descriptor, Incarnation, Rectangle, SlotSet,
     descriptor::{EarlierHolder, GENERATION_EPOCH_BITS},
     loss::{ClosedLoss, add_losses, choose_closure_time_s},
-    quorum::{MAX_RESTORED_MEMBERS, PAXOS_QUORUM},
+    quorum::{MAX_RESTORED_MEMBERS, PAXOS_QUORUM, STORE_QUORUM},
     region::{Role, SyncedMark},
     retention::Cutoffs,
     survey::Reports,
@@ -67,6 +67,20 @@ impl QuorumRule {
                 .take(missing_count.min(self.max_restored_count))
                 .collect(),
         }
+    }
+}
+
+/// Returns the role in which a holder that [lacks witnesses] counts toward a decision, if `answer_count`
+/// holders answer.
+///
+/// Such a stand-in may be a snapshot or a clone, which only the silent peers could
+/// reveal. It counts in full only within the loss budget, where the range must serve.
+///
+/// [lacks witnesses]: crate::rollback_detector::RollbackDetector::lacks_witnesses
+pub fn discount_role(role: Role, answer_count: usize) -> Role {
+    match role {
+        Role::StandIn if answer_count < STORE_QUORUM => Role::Restored,
+        _ => role,
     }
 }
 

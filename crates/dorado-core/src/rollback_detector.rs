@@ -3,7 +3,8 @@
 //! A snapshot of a whole device leaves no trace on it, so only a peer that has seen a later log position
 //! can reveal a rollback. Each process therefore awaits the witnesses of the last one before it counts in a
 //! quorum. A few may be lost, so their wait has a timeout. More may be running beyond a partition with
-//! later writes, so the disk then counts as restored until enough of them answer.
+//! later writes, so the disk then counts as restored until enough of them answer. A disk that is confirmed
+//! without more than 2 of them [lacks witnesses](RollbackDetector::lacks_witnesses) until its ranges are synced.
 
 use std::time::Duration;
 
@@ -35,6 +36,8 @@ pub struct RollbackDetector<Position> {
     witnesses: WitnessSet<Position>,
     /// True once an awaited witness has answered that outlived the last process.
     has_current_answer: bool,
+    /// True once the disk is confirmed, and no region needs the witnesses that are still awaited.
+    is_independent: bool,
     /// When this process joined the ring, or an awaited witness last answered.
     progress_time: Option<Duration>,
 }
@@ -61,6 +64,7 @@ impl<Position: Copy + Default + Ord> RollbackDetector<Position> {
             },
             witnesses: WitnessSet::new(saved_witnesses, now),
             has_current_answer: false,
+            is_independent: false,
             progress_time: None,
         }
     }
@@ -68,6 +72,12 @@ impl<Position: Copy + Default + Ord> RollbackDetector<Position> {
     /// Returns the current state.
     pub fn get_state(&self) -> DiskState {
         self.state
+    }
+
+    /// Returns true while more witnesses are missing than the loss budget allows. The peer then stands in
+    /// only as [`crate::restore::discount_role`] says.
+    pub fn lacks_witnesses(&self) -> bool {
+        !self.is_independent && self.witnesses.list_awaited().count() > MAX_LOST_WITNESS_COUNT
     }
 
     /// Returns the witnesses.
@@ -117,6 +127,7 @@ impl<Position: Copy + Default + Ord> RollbackDetector<Position> {
                 false => self.confirm_disk(),
             }
         }
+        self.is_independent |= !self.state.is_waiting() && !needs_witnesses;
     }
 
     /// Takes the live `neighbours` as witnesses once the wait has ended. `get_record` returns the version
@@ -128,7 +139,9 @@ impl<Position: Copy + Default + Ord> RollbackDetector<Position> {
         timing: &Timing,
         now: Duration,
     ) -> bool {
+        // A new neighbour would replace a missing witness, also for the next process.
         !self.state.is_waiting()
+            && !self.lacks_witnesses()
             && self.witnesses.update_members(neighbours, get_record, timing, now)
     }
 
@@ -141,11 +154,11 @@ impl<Position: Copy + Default + Ord> RollbackDetector<Position> {
         timing: &Timing,
         now: Duration,
     ) -> Vec<Contact> {
-        let mut contacts = Vec::new();
+        let (mut contacts, lacks_witnesses) = (Vec::new(), self.lacks_witnesses());
         for witness in &mut self.witnesses.members {
             let interval = match self.state {
                 DiskState::AwaitingWitnesses if witness.is_awaited => Duration::ZERO,
-                DiskState::Unconfirmed if witness.is_awaited => timing.max_retry_delay,
+                _ if witness.is_awaited && lacks_witnesses => timing.max_retry_delay,
                 _ if witness.confirmed_position >= position => continue,
                 _ if witness.confirmed_position.0 < position.0 || may_have_clone => {
                     timing.max_retry_delay
@@ -199,6 +212,19 @@ mod tests {
             let mut detector = create_detector(answer_count, is_current);
             detector.handle_tick(true, &timing, now);
             assert_eq!(detector.get_state(), expected, "{answer_count} answers at {now:?}");
+        }
+    }
+
+    #[test]
+    fn confirmed_disk_lacks_witnesses_until_they_answer_or_no_region_needs_them() {
+        let timing = Timing::new(Duration::from_secs(3));
+        for needs_witnesses in [true, false] {
+            let mut detector = create_detector(13, true);
+            detector.handle_tick(needs_witnesses, &timing, Duration::ZERO);
+            assert_eq!(detector.get_state(), Confirmed);
+            assert_eq!(detector.lacks_witnesses(), needs_witnesses);
+            detector.handle_answer(PeerId([13; 16]), (1, 1), false, Duration::ZERO);
+            assert!(!detector.lacks_witnesses());
         }
     }
 

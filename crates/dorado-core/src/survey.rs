@@ -5,13 +5,13 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Contact, Descriptor, Incarnation, SlotSet,
+    Contact, Descriptor, Incarnation, Slot, SlotSet,
     digest_changes::{DigestChanges, find_current_slots},
     hotspot::PeerTraffic,
     placement::PeerLoad,
     quorum::{DATA_FRAGMENT_COUNT, READ_QUORUM, SLOT_COUNT, STORE_QUORUM},
     region::{Role, SyncedMark},
-    restore::{QuorumRule, SurvivingHolder, SurvivorKind},
+    restore::{QuorumRule, SurvivingHolder, SurvivorKind, discount_role},
     row::RegionSummary,
 };
 
@@ -43,9 +43,30 @@ pub struct HolderReport {
     pub needs_new_epoch: bool,
     /// The last changes of the entry digest in `summary`, if it has changed recently.
     pub digest_changes: Option<DigestChanges>,
-    /// Its missing witnesses, if it counts as restored only because of them. The list is empty if its
-    /// directory names none.
+    /// Its missing witnesses, if it counts as restored only because of them, or stands in although it
+    /// lacks them. The list is empty if its directory names none.
     pub missing_witnesses: Option<Vec<Contact>>,
+}
+
+/// Returns the slot, the report and the [discounted](discount_role) role of each holder in `reports`, which
+/// are in the order of the slots of `descriptor`.
+pub fn discount_reports<'a>(
+    descriptor: &'a Descriptor,
+    reports: impl Iterator<Item = Option<&'a HolderReport>> + Clone,
+) -> impl Iterator<Item = (&'a Slot, &'a HolderReport, Role)> {
+    let answers = descriptor.slots.iter().zip(reports);
+    let answers = answers.filter_map(|(slot, report)| Some((slot, report?)));
+    answers.clone().map(move |(slot, report)| {
+        let role = report.missing_witnesses.as_ref().map_or(report.role, |missing| {
+            // A holder that has just returned may still reveal this one as old.
+            let is_missing = |slot: &Slot| missing.iter().any(|x| x.id == slot.contact.id);
+            discount_role(
+                report.role,
+                answers.clone().filter(|(slot, _)| !is_missing(slot)).count(),
+            )
+        });
+        (slot, report, role)
+    })
 }
 
 /// What a survey shows of a range. A later variant is worse.
@@ -93,10 +114,8 @@ impl Reports {
 
     /// Returns the role in which each holder that answered votes, and its process.
     pub fn list_voters(&self, descriptor: &Descriptor) -> Vec<(Role, Incarnation)> {
-        let holders = self.0.iter().zip(&descriptor.slots);
-        let holders = holders.filter_map(|(report, slot)| Some((report.as_ref()?, slot)));
-        holders
-            .map(|(report, slot)| (report.role.for_vote(slot), report.load.incarnation))
+        discount_reports(descriptor, self.0.iter().map(Option::as_ref))
+            .map(|(slot, report, role)| (role.for_vote(slot), report.load.incarnation))
             .collect()
     }
 
@@ -130,6 +149,12 @@ impl Reports {
     /// holders that are not synced.
     pub fn count_voters(&self) -> usize {
         QuorumRule::DEFAULT.count_members(self.0.iter().flatten().map(|report| report.role))
+    }
+
+    /// The same, with the [discounted](discount_role) roles.
+    pub fn count_discounted_voters(&self, descriptor: &Descriptor) -> usize {
+        let holders = discount_reports(descriptor, self.0.iter().map(Option::as_ref));
+        QuorumRule::DEFAULT.count_members(holders.map(|(_, _, role)| role))
     }
 
     /// Returns the highest entry count, value bytes and key bytes that any holder has.

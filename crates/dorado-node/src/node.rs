@@ -314,6 +314,8 @@ impl Node {
             true => peer.holder.regions.list_archives_to_hand_off().map_or(1, |list| list.len()),
             false => 0,
         };
+        let quarantine_count =
+            u64::from(peer.holder.is_leaving() && peer.holder.regions.has_orphaned_quarantine());
         let known_peer_count = peer.ring.get_table().get_ring().len() as u64;
         let (queued_request_count, overloaded_request_count) =
             peer.coordinator.work_queues.count_requests();
@@ -335,7 +337,9 @@ impl Node {
             request_sent_bytes: peer.rpc.sent_bytes.get_counts(),
             disk_bytes: usage.disk_bytes,
             range_count: totals.slot_count,
-            region_count: totals.region_count - kept_spare_count + archive_count as u64,
+            region_count: totals.region_count - kept_spare_count
+                + archive_count as u64
+                + quarantine_count,
             is_leaving: peer.holder.is_leaving(),
             degraded_range_count,
             unreadable_range_count,

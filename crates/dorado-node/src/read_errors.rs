@@ -10,11 +10,12 @@ use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
     Direction, KeyInterval, Rectangle,
-    quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT, STORE_QUORUM, SYNC_QUORUM},
+    quorum::{DATA_FRAGMENT_COUNT, MAX_RESTORED_MEMBERS, SLOT_COUNT, STORE_QUORUM, SYNC_QUORUM},
     survey::RangeHealth,
 };
 use dorado_runtime::{Instant, Runtime};
 use dorado_storage::{FileSystem, ReadErrorPolicy, StoreError, StoreOptions};
+use futures::future::join;
 
 use crate::{
     Environment, NodeConfig, RangeState,
@@ -39,8 +40,9 @@ pub async fn salvage_failed_store(
     let deadline = failure_time + failed.rpc.timing.read_error_timeout;
     let has_timed_out = environment.runtime.now() >= deadline;
     // Until the timeout, a salvage must stay within the loss budget, for fragments too.
+    let required_count = SYNC_QUORUM - if plan.has_loss { 0 } else { MAX_RESTORED_MEMBERS };
     let has_enough_holders = |range: &RangeState| match has_timed_out {
-        true => range.synced_count >= SYNC_QUORUM,
+        true => range.synced_count >= required_count,
         false => range.synced_count >= STORE_QUORUM && range.complete_count >= DATA_FRAGMENT_COUNT,
     };
     let describe_refusal = |reason| {
@@ -50,8 +52,9 @@ pub async fn salvage_failed_store(
             plan.finding
         ))
     };
+    let mut pending = list_affected_rectangles(failed, &plan);
     let complete_count =
-        check_ranges(failed, &plan, has_enough_holders).await.map_err(describe_refusal)?;
+        check_ranges(failed, &mut pending, has_enough_holders).await.map_err(describe_refusal)?;
     // The other holders have a whole loss budget left, even if this one never gets its data back.
     let policy = match complete_count >= STORE_QUORUM {
         true => ReadErrorPolicy::QuarantineWithinLimit,
@@ -83,20 +86,20 @@ fn list_affected_rectangles(failed: &Peer, plan: &SalvagePlan) -> Vec<Rectangle>
     rectangles
 }
 
-/// Surveys the ranges that `plan` affects. Returns their least number of complete holders, or describes the
-/// first that fails `has_enough_holders`.
+/// Surveys the ranges of `pending`, and removes those that pass `has_enough_holders`. Returns their least
+/// number of complete holders, or describes the first that fails.
 async fn check_ranges(
-    failed: &Peer,
-    plan: &SalvagePlan,
+    peer: &Peer,
+    pending: &mut Vec<Rectangle>,
     has_enough_holders: impl Fn(&RangeState) -> bool,
 ) -> Result<usize, String> {
     let mut min_complete_count = SLOT_COUNT;
-    let timeout = failed.rpc.timing.failure_timeout;
-    let mut pending = list_affected_rectangles(failed, plan);
-    while let Some(rectangle) = pending.pop() {
-        let survey = failed.coordinator.survey_first_range(&rectangle, Direction::Forward, timeout);
+    let timeout = peer.rpc.timing.failure_timeout;
+    while let Some(rectangle) = pending.last().cloned() {
+        let survey = peer.coordinator.survey_first_range(&rectangle, Direction::Forward, timeout);
         match survey.await {
             Ok(range) if has_enough_holders(&range) => {
+                pending.pop();
                 min_complete_count = min_complete_count.min(range.complete_count);
                 pending.extend(rectangle.subtract(&range.rectangle))
             }
@@ -139,8 +142,32 @@ pub async fn restore_quarantined_fragments(
     Ok(())
 }
 
-/// Rereads the quarantined files, and makes the supervisor reopen the store once fragments can return.
+/// Runs the background jobs for the quarantined files.
 pub async fn run_quarantine_checks(peer: Arc<Peer>) {
+    join(reread_quarantined_files(&peer), survey_for_orphaned_quarantine(&peer)).await;
+}
+
+/// Lets a leave end once every range has done without the quarantined files. Their keys are unknown.
+async fn survey_for_orphaned_quarantine(peer: &Peer) {
+    let regions = &peer.holder.regions;
+    let mut pending = vec![Rectangle::default()];
+    let has_enough_holders = |range: &RangeState| {
+        range.complete_count >= STORE_QUORUM && !range.descriptor.has_open_loss
+    };
+    while regions.has_orphaned_quarantine() {
+        peer.rpc.runtime.sleep(peer.rpc.timing.max_repair_delay).await;
+        if peer.holder.is_leaving() {
+            let release = |_| regions.release_orphaned_quarantine().map_err(|x| x.to_string());
+            let result = check_ranges(peer, &mut pending, has_enough_holders).await;
+            if let Err(reason) = result.and_then(release) {
+                tracing::warn!("cannot leave with the quarantined files, because {reason}");
+            }
+        }
+    }
+}
+
+/// Rereads the quarantined files, and makes the supervisor reopen the store once fragments can return.
+async fn reread_quarantined_files(peer: &Peer) {
     let (runtime, timing) = (&peer.rpc.runtime, &peer.rpc.timing);
     let regions = &peer.holder.regions;
     let mut delay = timing.scrub_delay_after_loss;

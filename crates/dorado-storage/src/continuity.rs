@@ -31,7 +31,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     File, FileStamp, FileSystem, MachineIdentity, StoreOptions,
-    bad_sectors::read_with_retry,
     codec::{append_checksum, compute_checksum, verify_checksum},
     error::{IoContext, Result, is_out_of_space},
     files::Files,
@@ -173,13 +172,38 @@ pub fn read_marked_position(file_system: &dyn FileSystem) -> Option<LogPosition>
     Some(Mark::decode(&file_system.read_file(MARK_NAME).ok()?)?.1)
 }
 
-fn open_if_present(files: &Files, name: &str) -> Result<Option<(Arc<dyn File>, FileStamp)>> {
-    let file = match files.file_system.open_file(name) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        result => result.add_context("open", name)?,
-    };
+type StampedFile = (Arc<dyn File>, FileStamp);
+
+fn open_if_present(files: &Files, name: &str) -> Result<Option<StampedFile>> {
+    if !files.file_system.has_file(name).add_context("open", name)? {
+        return Ok(None);
+    }
+    let file = files.open_by_name(name)?;
     let stamp = file.get_stamp().add_context("read the times of", name)?;
     Ok(Some((file, stamp)))
+}
+
+/// Returns the mark file, its stamp and its contents. A read error is damage, since it may end.
+fn read_mark_file(files: &Files) -> Result<Option<(StampedFile, Vec<u8>)>> {
+    let Some((file, stamp)) = open_if_present(files, MARK_NAME)? else { return Ok(None) };
+    let length = file.get_length().add_context("read", MARK_NAME)?;
+    let mut contents = vec![0; length.min(MAX_MARK_FILE_BYTES as u64) as usize];
+    files.read_from_file(&*file, MARK_NAME, 0, &mut contents)?;
+    Ok(Some(((file, stamp), contents)))
+}
+
+/// Fails with [`StoreError::Damaged`](crate::StoreError::Damaged) if the mark or the anchor file is unreadable.
+pub fn check_mark_files(files: &Files) -> Result<()> {
+    open_if_present(files, ANCHOR_NAME).and_then(|_| read_mark_file(files)).map(drop)
+}
+
+/// Removes the mark and anchor files, so that the next open takes the store for a copy.
+pub fn remove_mark_files(files: &Files) -> Result<()> {
+    for name in [MARK_NAME, ANCHOR_NAME] {
+        files.remove_file_by_name(name)?;
+        files.sync_directory()?;
+    }
+    Ok(())
 }
 
 /// What the mark and anchor files show, before the log is read.
@@ -217,6 +241,7 @@ pub struct MarkWriter {
     salt: u64,
     max_length: usize,
     options: StoreOptions,
+    machine: MachineIdentity,
     /// `None` until the next commit has replaced a missing or copied mark file.
     current: Option<MarkFile>,
     /// `None` until the next commit has replaced an anchor file that does not match the mark.
@@ -241,6 +266,7 @@ impl MarkWriter {
             salt,
             max_length,
             options: options.clone(),
+            machine: files.file_system.get_machine_identity(),
             current: None,
             anchor: None,
             is_inherited: true,
@@ -252,15 +278,9 @@ impl MarkWriter {
         let is_manifest_copied = manifest.birth_time_ns > Some(manifest.modification_time_ns);
         let mut evidence =
             FileEvidence { is_copy: true, is_manifest_copied, marked_position: None };
-        let Some((file, stamp)) = open_if_present(files, MARK_NAME)? else {
+        let Some(((file, stamp), contents)) = read_mark_file(files)? else {
             return Ok((writer, evidence));
         };
-        let length = file.get_length().add_context("read", MARK_NAME)?;
-        let mut contents = vec![0; length.min(MAX_MARK_FILE_BYTES as u64) as usize];
-        match read_with_retry(&*files.file_system, &*file, 0, &mut contents) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => contents.clear(),
-            result => result.add_context("read", MARK_NAME)?,
-        }
         let Some((mark, position)) = Mark::decode(&contents).filter(|(mark, _)| mark.salt == salt)
         else {
             return Ok((writer, evidence));
@@ -269,8 +289,8 @@ impl MarkWriter {
         // A rename changes only the path, and a reboot only the number of the device.
         let is_mounted_elsewhere = (mark.location.zip(files.file_system.get_location()))
             .is_some_and(|(recorded, found)| recorded.0 != found.0 && recorded.1 != found.1);
-        let is_on_another_machine =
-            mark.machine.differs_from(files.file_system.get_machine_identity());
+        let is_on_another_machine = mark.machine.differs_from(writer.machine);
+        writer.machine = mark.machine.update_with(writer.machine);
         evidence.is_copy = mark.is_copy(stamp, contents.len() > 2 * MARK_BYTES, anchor)
             || is_mounted_elsewhere
             || is_on_another_machine;
@@ -368,8 +388,7 @@ impl MarkWriter {
         let file = file_system.create_file(&temporary_name)?;
         file.reserve_blocks(RESERVED_BYTES)?;
         let mark = Mark::new(self.salt, position, file.get_stamp()?, anchor);
-        let (location, machine) = (file_system.get_location(), file_system.get_machine_identity());
-        let mark = Mark { location, machine, ..mark };
+        let mark = Mark { location: file_system.get_location(), machine: self.machine, ..mark };
         file.write_at(0, &mark.encode().repeat(2))?;
         file.sync()?;
         file_system.rename_file(&temporary_name, MARK_NAME)?;

@@ -16,7 +16,7 @@ use std::{
 use parking_lot::Mutex;
 use rustix::{
     fs::FallocateFlags,
-    io::{ReadWriteFlags, preadv2},
+    io::{Errno, ReadWriteFlags, preadv2},
 };
 
 use crate::{MachineIdentity, StoreError, codec::compute_checksum};
@@ -42,6 +42,11 @@ pub trait FileSystem: Send + Sync + 'static {
     fn sync_directory(&self) -> io::Result<()>;
     /// Returns the unused capacity of the device.
     fn get_available_bytes(&self) -> io::Result<u64>;
+
+    /// Returns true if [`FileSystem::open_file`] can wait for a device.
+    fn can_block(&self) -> bool {
+        false
+    }
 
     /// Returns false if the next process would not find the file `name`.
     fn has_file(&self, name: &str) -> io::Result<bool> {
@@ -241,6 +246,10 @@ impl FileSystem for DirectoryFileSystem {
         self.open_with(name, &mut OpenOptions::new())
     }
 
+    fn can_block(&self) -> bool {
+        true
+    }
+
     /// This needs no free file descriptor.
     fn has_file(&self, name: &str) -> io::Result<bool> {
         self.verify_path()?.join(name).try_exists()
@@ -346,8 +355,13 @@ impl File for fs::File {
 
     fn reserve_blocks(&self, length: u64) -> io::Result<()> {
         match rustix::fs::fallocate(self, FallocateFlags::KEEP_SIZE, 0, length) {
-            Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
+            Err(error) if is_unsupported_call(error) => Ok(()),
             result => Ok(result?),
         }
     }
+}
+
+/// Returns true for the errors with which a file system, a kernel or a seccomp filter declines a valid call.
+fn is_unsupported_call(error: Errno) -> bool {
+    [Errno::OPNOTSUPP, Errno::NOSYS, Errno::INVAL, Errno::PERM].contains(&error)
 }

@@ -15,6 +15,7 @@ use crate::{
     File, FileSystem, StoreError,
     bad_sectors::{read_with_retry, retry_after_probe},
     error::{IoContext, Result, catch_damage},
+    late_reads::ReadRange,
     manifest::MANIFEST_NAME,
     reserve::{RESERVE_NAME, Reserve},
     reserving_file_system::Reserving,
@@ -69,8 +70,27 @@ impl fmt::Display for FileId {
     }
 }
 
-/// Open files, the most recently used first.
-type FileCache = VecDeque<(FileId, Arc<dyn File>)>;
+#[derive(Default)]
+struct FileCache {
+    /// Open files, the most recently used first.
+    files: VecDeque<(FileId, Arc<dyn File>)>,
+    /// The number of times that files were closed. A name may have changed its file since an earlier open.
+    closure_count: u64,
+}
+
+impl FileCache {
+    fn find_file(&mut self, id: FileId) -> Option<Arc<dyn File>> {
+        let index = self.files.iter().position(|(cached_id, _)| *cached_id == id)?;
+        let (_, file) = self.files.remove(index)?;
+        self.files.push_front((id, file.clone()));
+        Some(file)
+    }
+
+    fn close_files(&mut self, is_closed: impl Fn(FileId) -> bool) {
+        self.files.retain(|(id, _)| !is_closed(*id));
+        self.closure_count += 1;
+    }
+}
 
 /// The store's access to its directory. Clones share their state.
 #[derive(Clone)]
@@ -108,17 +128,22 @@ impl Files {
 
     pub fn open_file(&self, id: FileId) -> Result<Arc<dyn File>> {
         let mut cache = self.cache.lock();
-        let index = cache.iter().position(|(cached_id, _)| *cached_id == id);
-        let file = match index.and_then(|index| cache.remove(index)) {
-            Some((_, file)) => file,
-            None => self.open_by_name(&id.to_string())?,
-        };
-        cache.truncate(MAX_CACHED_FILES - 1);
-        cache.push_front((id, file.clone()));
+        if let Some(file) = cache.find_file(id) {
+            return Ok(file);
+        }
+        let closure_count = cache.closure_count;
+        // A hung open must not stop the reads of other files.
+        drop(cache);
+        let file = self.open_by_name(&id.to_string())?;
+        let mut cache = self.cache.lock();
+        if cache.closure_count == closure_count && cache.find_file(id).is_none() {
+            cache.files.truncate(MAX_CACHED_FILES - 1);
+            cache.files.push_front((id, file.clone()));
+        }
         Ok(file)
     }
 
-    fn open_by_name(&self, name: &str) -> Result<Arc<dyn File>> {
+    pub fn open_by_name(&self, name: &str) -> Result<Arc<dyn File>> {
         match retry_after_probe(&*self.file_system, || self.file_system.open_file(name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound && self.is_missing(name)? => {
                 Err(StoreError::Damaged(format!("{name} is missing")))
@@ -150,7 +175,7 @@ impl Files {
             _ = catch_damage(self.read_range(id, offset, length))?;
             // The device has recovered, so its earlier errors are outdated, unless they were damage.
             self.reader.forget_late_reads(|_, result| {
-                result.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::InvalidData)
+                result.as_ref().is_err_and(|error| !matches!(error, StoreError::Damaged(_)))
             });
         }
         Ok(())
@@ -169,26 +194,49 @@ impl Files {
 
     /// Makes later reads open each file by its name. An open file stays readable after its removal.
     pub fn close_all_files(&self) {
-        self.cache.lock().clear();
+        self.cache.lock().close_files(|_| true);
     }
 
     fn close_file(&self, id: FileId) {
-        self.cache.lock().retain(|(cached_id, _)| *cached_id != id);
+        self.cache.lock().close_files(|cached_id| cached_id == id);
         self.reader.forget_late_reads(|range, _| range.file_id == id);
     }
 
     pub fn read_at(&self, id: FileId, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        let result = self.open_file(id).and_then(|file| {
-            let result = self.reader.read_at(&self.file_system, (id, &file), offset, buffer);
-            self.convert_read_result(result, id, offset, buffer.len())
-        });
+        let result = match self.reader.is_enabled.load(Relaxed) {
+            true => self.read_with_timeout(id, offset, buffer),
+            false => self.open_and_read(id, offset, buffer),
+        };
         if let Err(StoreError::Io(_)) = result {
             *self.failed_read.lock() = Some((id, offset, buffer.len() as u64));
         }
         result
     }
 
-    fn read_from_file(
+    fn open_and_read(&self, id: FileId, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        self.read_from_file(&*self.open_file(id)?, id, offset, buffer)
+    }
+
+    fn read_with_timeout(&self, file_id: FileId, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        let file = match self.file_system.can_block() {
+            true => self.cache.lock().find_file(file_id),
+            false => Some(self.open_file(file_id)?),
+        };
+        match file {
+            Some(file) if !file.can_block() => {
+                return self.read_from_file(&*file, file_id, offset, buffer);
+            }
+            Some(file) if file.read_cached_at(offset, buffer) => return Ok(()),
+            _ => {}
+        }
+        let (files, length) = (self.clone(), buffer.len());
+        self.reader.run_read(ReadRange { file_id, offset, length }, buffer, move || {
+            let mut data = vec![0; length];
+            files.open_and_read(file_id, offset, &mut data).map(|()| data)
+        })
+    }
+
+    pub fn read_from_file(
         &self,
         file: &dyn File,
         name: impl fmt::Display,
@@ -262,8 +310,10 @@ impl Files {
     }
 
     pub fn remove_file(&self, id: FileId) -> Result<()> {
+        // A concurrent open would keep the blocks of a file that was closed before its removal.
+        let result = self.remove_file_by_name(&id.to_string());
         self.close_file(id);
-        self.remove_file_by_name(&id.to_string())
+        result
     }
 
     /// Succeeds if the file is absent. Requires that the file is not cached.
@@ -349,7 +399,6 @@ impl Files {
         length: usize,
     ) -> Result<()> {
         match result {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(StoreError::ReadTimeout),
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 self.unreadable_names.lock().insert(name.to_string());
                 Err(StoreError::Damaged(format!(

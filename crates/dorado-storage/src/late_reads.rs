@@ -5,11 +5,10 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    io,
     time::{Duration, Instant},
 };
 
-use crate::files::FileId;
+use crate::{error::Result, files::FileId};
 
 /// Above what one request, or one step of a background job, reads.
 const MAX_RETAINED_BYTES: usize = 64 << 20;
@@ -24,7 +23,7 @@ pub struct ReadRange {
     pub length: usize,
 }
 
-pub type ReadResult = io::Result<Vec<u8>>;
+pub type ReadResult = Result<Vec<u8>>;
 
 #[derive(Default)]
 pub struct LateReads {
@@ -50,13 +49,13 @@ impl LateReads {
     }
 
     /// Repeats the outcome of the late read of `range`, if there was one.
-    pub fn copy_result(&self, range: ReadRange, buffer: &mut [u8]) -> Option<io::Result<()>> {
+    pub fn copy_result(&self, range: ReadRange, buffer: &mut [u8]) -> Option<Result<()>> {
         Some(match self.results.get(&range)? {
             Ok(data) => {
                 buffer.copy_from_slice(data);
                 Ok(())
             }
-            Err(error) => Err(io::Error::new(error.kind(), error.to_string())),
+            Err(error) => Err(error.clone()),
         })
     }
 

@@ -56,7 +56,7 @@ pub use continuity::{LogPosition, ROLLBACK_RECORD_NAME, Rollback, read_marked_po
 pub use error::StoreError;
 pub use file_system::{DirectoryFileSystem, File, FileStamp, FileSystem};
 pub use loss::Loss;
-pub use machine_identity::{MachineIdentity, SMBIOS_UUID_PATH};
+pub use machine_identity::{InstallationAge, MachineIdentity, SMBIOS_UUID_PATH};
 pub use manifest::verify_manifest;
 pub use memory_file_system::MemoryFileSystem;
 pub use options::StoreOptions;

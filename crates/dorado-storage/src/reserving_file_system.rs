@@ -29,6 +29,10 @@ impl FileSystem for Reserving<dyn FileSystem> {
         Ok(self.wrap_file(self.inner.open_file(name)?))
     }
 
+    fn can_block(&self) -> bool {
+        self.inner.can_block()
+    }
+
     fn has_file(&self, name: &str) -> io::Result<bool> {
         self.inner.has_file(name)
     }

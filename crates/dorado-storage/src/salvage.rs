@@ -14,12 +14,13 @@ use std::{
     time::Duration,
 };
 
-use dorado_core::{Direction, Key, KeyInterval};
+use dorado_core::{Direction, Key, KeyInterval, packing};
 use dorado_runtime::Runtime;
 
 use crate::{
-    Loss, Metadata, StoreError, StoreOptions,
+    Loss, Metadata, ROLLBACK_RECORD_NAME, Rollback, StoreError, StoreOptions,
     body::list_locations,
+    continuity::{check_mark_files, remove_mark_files},
     error::{Result, catch_damage},
     files::{FileId, Files, Listing, list_log_files},
     frame::{HEADER_BYTES, Header, Record},
@@ -89,8 +90,16 @@ pub fn salvage_store(
                 (salvage.read_without_manifest(random_number)?, true)
             }
         };
+    let mark_finding = catch_damage(check_mark_files(files))?.err();
+    let is_mark_unreadable = mark_finding.is_some();
+    salvage.findings.extend(mark_finding);
     if salvage.findings.is_empty() {
         return Ok(Vec::new());
+    }
+    if is_mark_unreadable {
+        // The next open writes this record, and `check_metadata` must see that consequence.
+        let record = salvage.state.metadata.entry(ROLLBACK_RECORD_NAME.to_vec());
+        record.or_insert(packing::encode(&Rollback::Copied));
     }
     let loss = match are_batches_lost {
         true => Some(Loss::Batches),
@@ -104,7 +113,8 @@ pub fn salvage_store(
     }
     check_metadata(&salvage.state.metadata)?;
     let kept_table_ids = match needs_quarantine {
-        true => salvage.select_quarantined_tables(policy, options),
+        _ if is_mark_unreadable && policy == ReadErrorPolicy::Refuse => None,
+        true => salvage.select_quarantined_tables(policy, options, files.get_available_bytes()?),
         false => Some(BTreeSet::new()),
     };
     let Some(kept_table_ids) = kept_table_ids else {
@@ -114,6 +124,9 @@ pub fn salvage_store(
     files.remove_file_by_name(RESERVE_NAME)?;
     // A journaling file system reuses the blocks only once the removal is committed.
     files.sync_directory()?;
+    if is_mark_unreadable {
+        remove_mark_files(files)?;
+    }
     salvage.replace_tables(&kept_table_ids, unix_time)?;
     let first_replayed_id = manifest.checkpoint.first_log_file_id;
     if are_batches_lost {
@@ -276,6 +289,7 @@ impl Salvage<'_> {
         &self,
         policy: ReadErrorPolicy,
         options: &StoreOptions,
+        available_bytes: u64,
     ) -> Option<BTreeSet<u64>> {
         let limit_bytes = options.storage_limit_bytes.unwrap_or(u64::MAX);
         let files = self.listing.iter().filter(|(name, _)| *name != RESERVE_NAME);
@@ -291,6 +305,10 @@ impl Salvage<'_> {
                 limit_bytes.saturating_sub(used_bytes + headroom_bytes) / 2
             }
         };
+        // The reserve file has space for one replacement at a time, and must then be refilled.
+        if policy == ReadErrorPolicy::QuarantineWithinLimit {
+            free_bytes = free_bytes.min(available_bytes);
+        }
         let unreadable_names = self.files.list_unreadable_names();
         let is_unreadable = |id: &u64| unreadable_names.contains(&FileId::Table(*id).to_string());
         let mut kept_ids: BTreeSet<_> =
@@ -339,7 +357,10 @@ impl Salvage<'_> {
         for (&log_file_id, _) in list_log_files(&self.listing).range(checkpoint.first_log_file_id..)
         {
             let id = FileId::LogFile(log_file_id);
-            self.files.sync_file(id, &*self.files.open_file(id)?)?;
+            // No replayed row refers to a file that cannot be opened.
+            if let Ok(file) = catch_damage(self.files.open_file(id))? {
+                self.files.sync_file(id, &*file)?;
+            }
             last_log_file_id = log_file_id;
         }
         let mut builder = TableBuilder::default();

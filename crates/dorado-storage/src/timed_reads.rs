@@ -1,8 +1,8 @@
 //! Bounds the time for which a read of the disk can stop the thread that serves requests.
 //!
 //! A request reads under locks that make it atomic, so it cannot await the disk. Cached bytes are read
-//! directly. Any other read runs on a worker thread, and the caller abandons it after a timeout. Until
-//! it has ended, further uncached reads fail at once. A retry then gets its result from [`LateReads`].
+//! directly. Any other read, with the opening of its file, runs on a worker thread, and the caller abandons it
+//! after a timeout. Until it has ended, further uncached reads fail at once. A retry then gets its result from [`LateReads`].
 
 use std::{
     io,
@@ -18,10 +18,8 @@ use std::{
 use parking_lot::Mutex;
 
 use crate::{
-    File, FileSystem, StoreError,
-    bad_sectors::read_with_retry,
+    StoreError,
     error::Result,
-    files::FileId,
     late_reads::{LateReads, ReadRange, ReadResult},
 };
 
@@ -30,25 +28,21 @@ pub const READ_TIMEOUT: Duration = Duration::from_secs(1);
 const WAIT_COUNT: u32 = 10;
 const WAIT_DURATION: Duration = READ_TIMEOUT.checked_div(WAIT_COUNT).unwrap();
 
-/// A thread that reads a length from an offset of a file. It ends when this is dropped.
+/// A thread that runs reads. It ends when this is dropped.
 struct Worker {
-    requests: Sender<(Arc<dyn File>, u64, usize)>,
+    requests: Sender<Box<dyn FnOnce() -> ReadResult + Send>>,
     /// Each result, with the duration of its read.
     results: Receiver<(ReadResult, Duration)>,
 }
 
 impl Worker {
-    fn spawn(file_system: &Arc<dyn FileSystem>) -> io::Result<Worker> {
-        // An idle worker must not keep the directory locked.
-        let file_system = Arc::downgrade(file_system);
+    fn spawn() -> io::Result<Worker> {
         let ((requests, request_receiver), (result_sender, results)) = (channel(), channel());
         let worker = Worker { requests, results };
         thread::Builder::new().name("disk-read".into()).spawn(move || {
-            for (file, offset, length) in request_receiver {
-                let Some(file_system) = file_system.upgrade() else { return };
-                let (mut data, start_time) = (vec![0; length], Instant::now());
-                let result = read_with_retry(&*file_system, &*file, offset, &mut data);
-                drop(result_sender.send((result.map(|()| data), start_time.elapsed())));
+            for read in request_receiver {
+                let start_time = Instant::now();
+                drop(result_sender.send((read(), start_time.elapsed())));
             }
         })?;
         Ok(worker)
@@ -93,21 +87,14 @@ impl TimedReader {
         TimedReader { state: self.state.clone(), ..TimedReader::default() }
     }
 
-    /// Like [`read_with_retry`], but fails with [`io::ErrorKind::WouldBlock`] after [`READ_TIMEOUT`].
-    pub fn read_at(
+    /// Fills `buffer` with the bytes of `range`, which `read` returns. Fails with
+    /// [`StoreError::ReadTimeout`] after [`READ_TIMEOUT`].
+    pub fn run_read(
         &self,
-        file_system: &Arc<dyn FileSystem>,
-        (file_id, file): (FileId, &Arc<dyn File>),
-        offset: u64,
+        range: ReadRange,
         buffer: &mut [u8],
-    ) -> io::Result<()> {
-        if !self.is_enabled.load(Relaxed) || !file.can_block() {
-            return read_with_retry(&**file_system, &**file, offset, buffer);
-        }
-        if file.read_cached_at(offset, buffer) {
-            return Ok(());
-        }
-        let range = ReadRange { file_id, offset, length: buffer.len() };
+        read: impl FnOnce() -> ReadResult + Send + 'static,
+    ) -> Result<()> {
         let mut state = self.state.lock();
         state.collect_results();
         if let Some(result) = state.late_reads.copy_result(range, buffer) {
@@ -117,11 +104,11 @@ impl TimedReader {
             let idle_worker = state.idle_workers.pop();
             let wait_count = if state.is_disk_slow { 1 } else { WAIT_COUNT };
             drop(state);
-            let Some(worker) = idle_worker.or_else(|| Worker::spawn(file_system).ok()) else {
+            let Some(worker) = idle_worker.or_else(|| Worker::spawn().ok()) else {
                 // A process at its limit of threads must still read.
-                return read_with_retry(&**file_system, &**file, offset, buffer);
+                return read().map(|data| buffer.copy_from_slice(&data));
             };
-            drop(worker.requests.send((file.clone(), offset, buffer.len())));
+            drop(worker.requests.send(Box::new(read)));
             let wait = |_| worker.results.recv_timeout(WAIT_DURATION).ok();
             let result = (0..wait_count).find_map(wait);
             let mut state = self.state.lock();
@@ -133,7 +120,7 @@ impl TimedReader {
             state.overdue_workers.push((range, worker));
         }
         self.timeout_count.fetch_add(1, Relaxed);
-        Err(io::ErrorKind::WouldBlock.into())
+        Err(StoreError::ReadTimeout)
     }
 
     /// Blocks until the reads that are overdue now have ended.

@@ -50,7 +50,9 @@ impl ReplicaInventory {
         let may_have_successor = range.is_lost() && !reports.excludes_successor();
         let lacking_count = (range.count_required_survivors())
             .saturating_sub(range.surviving_holders.len() + holder_count);
-        if range.is_lost() && QuorumRule::DEFAULT.is_met(possible_roles)
+        if range.is_lost()
+            && holder_count + joining_count > 0
+            && QuorumRule::DEFAULT.is_met(possible_roles)
             || !range.is_restorable() && lacking_count == 0
             || needs_every_holder && holder_count > 0
             || may_have_successor && absent.count_peers() >= PUBLICATION_COUNT

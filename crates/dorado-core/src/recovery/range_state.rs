@@ -45,7 +45,7 @@ impl RangeState {
         RangeState {
             may_have_unknown_successor: current_count <= SLOT_COUNT - PAXOS_QUORUM,
             is_survivor_missing: !(required_slots - reports.select_slots(|_| true)).is_empty(),
-            voter_count: reports.count_voters(),
+            voter_count: reports.count_discounted_voters(&descriptor),
             surviving_holders: reports.list_surviving_holders(&descriptor),
             synced_count,
             complete_count: reports.count_assured_fragments(),

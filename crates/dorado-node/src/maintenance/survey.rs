@@ -143,8 +143,7 @@ impl Maintenance {
         let traffic = self.holder.get_traffic();
         let range_load = self.holder.get_recent_load(&range.rectangle);
         let (summary, digest_changes) = self.regions.get_summary_with_changes(range)?;
-        let missing_witnesses =
-            self.ring.has_exceeded_witness_timeout().then(|| self.ring.list_missing_witnesses());
+        let missing_witnesses = self.ring.list_missing_witnesses();
         let has_unnamed_witnesses = self.regions.has_unnamed_witnesses();
         let mut reply = self.regions.read_region(range, Role::Unsynced, |held| HolderReport {
             address: self.ring.get_contact().address,
@@ -157,7 +156,9 @@ impl Maintenance {
             digest_changes,
             missing_witnesses: match held.region.is_restored {
                 true => has_unnamed_witnesses.then(Vec::new),
-                false => missing_witnesses.filter(|_| held.role == Role::Restored),
+                false => missing_witnesses.filter(|_| {
+                    held.region.needs_witnesses(self.ring.get_id(), self.ring.incarnation)
+                }),
             },
             fill_state: FillState::Filling,
             synced_mark: held.region.synced_mark,

@@ -6,7 +6,7 @@ use dorado_core::{
     Descriptor, SlotSet,
     quorum::{PAXOS_QUORUM, READ_QUORUM, SLOT_COUNT},
     restore::QuorumRule,
-    survey::{HolderReport, Reports},
+    survey::{HolderReport, Reports, discount_reports},
     timing::Timing,
 };
 use dorado_net::TrafficClass;
@@ -151,9 +151,9 @@ pub async fn collect_reports(
         report
     };
     let has_quorum = |replies: &[Option<(HolderReport, _)>]| {
-        let replies = replies.iter().zip(&descriptor.slots);
-        let roles = replies.filter_map(|(reply, slot)| Some(reply.as_ref()?.0.role.for_vote(slot)));
-        QuorumRule::DEFAULT.is_met(roles)
+        let reports = replies.iter().map(|reply| reply.as_ref().map(|(report, _)| report));
+        let holders = discount_reports(descriptor, reports);
+        QuorumRule::DEFAULT.is_met(holders.map(|(slot, _, role)| role.for_vote(slot)))
     };
     let replies = poll_holders_with_permit(ring, descriptor, survey, has_quorum, permit).await;
     Reports(replies.into_iter().map(|reply| reply.map(take_report)).collect())

@@ -138,9 +138,10 @@ impl Ring {
         self.witness.lock().detector.get_state().has_exceeded_timeout()
     }
 
-    /// Returns the witnesses of the last process that have not answered this one.
-    pub fn list_missing_witnesses(&self) -> Vec<Contact> {
-        self.witness.lock().detector.get_witnesses().list_awaited().collect()
+    /// Returns the witnesses of the last process that have not answered this one, if it lacks them.
+    pub fn list_missing_witnesses(&self) -> Option<Vec<Contact>> {
+        let detector = &self.witness.lock().detector;
+        detector.lacks_witnesses().then(|| detector.get_witnesses().list_awaited().collect())
     }
 
     /// Returns the saved present and former witnesses that are not live. Unlike the dead records of the
@@ -158,7 +159,8 @@ impl Ring {
     /// Ends the wait after its timeout, unless too many witnesses are missing and some region needs them.
     fn update_wait(&self) {
         let (now, has_joined) = (self.runtime.now(), self.has_joined());
-        let is_needed = self.is_waiting_for_witnesses() && self.local_store.needs_witnesses();
+        let lacks_witnesses = self.witness.lock().detector.lacks_witnesses();
+        let is_needed = lacks_witnesses && self.local_store.needs_witnesses();
         let mut witness = self.witness.lock();
         if has_joined {
             witness.detector.handle_tick(is_needed, &self.timing, now);

@@ -1,6 +1,6 @@
 //! A write whose entry only an absent holder has, and whose fragments are lost meanwhile.
 
-use crate::fixture::*;
+use crate::{fixture::*, witnesses::answer_only_as_witnesses};
 
 /// The slots that miss the fragments of the write, and those whose peers are replaced afterwards.
 #[derive(Clone, Copy)]
@@ -69,6 +69,19 @@ fn run_with_abandoned_write(prepare_return: impl Fn(&Cluster, &[usize])) {
     run_with_absent_holders(UNWRITTEN_KEY, 1, FIRST_SLOTS_REPLACED, &prepare_return);
 }
 
+/// Interrupts the `partition` of `absent` only for the ring, so that those peers await no replaced witness
+/// after a restart. Returns the new partition.
+async fn renew_witnesses(cluster: &Cluster, absent: &[usize], partition: FaultId) -> FaultId {
+    let blocked = absent.to_vec();
+    let fault = block_requests(cluster, move |message, _| {
+        blocked.contains(&message.source) || blocked.contains(&message.target)
+    });
+    cluster.get_network().remove_fault(partition);
+    cluster.sleep(10 * FAILURE_TIMEOUT).await;
+    cluster.get_network().remove_fault(fault);
+    isolate_peers(cluster, absent)
+}
+
 /// Like [`run_with_abandoned_write`], with the entry on the last `absent_count` holders.
 fn run_with_absent_holders(
     key: &str,
@@ -79,8 +92,13 @@ fn run_with_absent_holders(
     run_on_range(14, async |cluster, holders, _| {
         let (version, partition) = abandon_write(cluster, holders, key, absent_count, slots).await;
         let writer = holders[13];
+        let partition = match absent_count {
+            1 => partition,
+            _ => renew_witnesses(cluster, &holders[14 - absent_count..], partition).await,
+        };
         prepare_return(cluster, holders);
         cluster.get_network().remove_fault(partition);
+        answer_only_as_witnesses(cluster, holders).await;
         cluster.sleep(40 * FAILURE_TIMEOUT).await;
         holders.iter().for_each(|&peer| cluster.start_peer(peer));
         wait_until_stable(cluster).await;
@@ -180,6 +198,7 @@ fn range_that_waits_for_absent_holders_can_be_declared_lost_without_the_returnin
             assert!(cluster.restore_files(peer, cluster.back_up_files(peer).unwrap()));
         }
         holders[5..].iter().for_each(|&peer| cluster.start_peer(peer));
+        answer_only_as_witnesses(cluster, holders).await;
         (0..6).for_each(|_| _ = cluster.add_peer(Default::default()));
         cluster.sleep(40 * FAILURE_TIMEOUT).await;
         cluster.crash_peer(holders[13], CrashKind::Kill);

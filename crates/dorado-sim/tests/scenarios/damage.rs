@@ -5,7 +5,7 @@ use std::ops::Range;
 use dorado_node::NodeConfig;
 use dorado_storage::{FileSystem, MemoryFileSystem, Store, StoreOptions};
 
-use crate::fixture::*;
+use crate::{fixture::*, witnesses::answer_only_as_witnesses};
 
 /// The interval that the simulator gives every peer.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(60);
@@ -174,6 +174,7 @@ fn holders_that_lost_entries_count_in_no_quorum_for_them() {
                 corrupt_byte(cluster, peer, find_byte);
                 cluster.start_peer(peer);
             }
+            answer_only_as_witnesses(cluster, &[10, 11, 12, 13]).await;
             cluster.sleep(20 * FAILURE_TIMEOUT).await;
             assert!(cluster.get(0, get_key(0)).await.is_err());
             assert_eq!(cluster.get(0, "last".into()).await.is_ok(), is_other_range_readable);
@@ -355,6 +356,27 @@ fn long_read_errors_at_the_start_lose_nothing() {
 }
 
 #[test]
+fn read_errors_of_the_marks_of_every_holder_flag_none_that_its_range_needs() {
+    run_with_tables(14, async |cluster, keys| {
+        restart_with_read_errors(cluster, 0..14, ".mark");
+        cluster.sleep(300 * FAILURE_TIMEOUT).await;
+        (0..14).for_each(|peer| cluster.clear_disk_faults(peer));
+        cluster.sleep(50 * FAILURE_TIMEOUT).await;
+        assert!(get_version(cluster, 0).await.is_ok(), "the holders count as copies");
+        assert_eq!(scan_all(cluster, 0).await, keys);
+    });
+}
+
+#[test]
+fn eight_holders_with_unreadable_marks_catch_up_from_the_others() {
+    run_with_tables(14, async |cluster, keys| {
+        restart_with_read_errors(cluster, 0..8, ".mark");
+        cluster.sleep(300 * FAILURE_TIMEOUT).await;
+        assert_eq!(scan_all(cluster, 0).await, keys);
+    });
+}
+
+#[test]
 fn lone_holder_with_read_errors_at_the_start_is_salvaged_before_the_timeout() {
     for suffix in [".table", ".log", ".manifest"] {
         run_with_tables(14, async |cluster, keys| {
@@ -481,5 +503,37 @@ fn leave_waits_for_fragments_with_read_errors() {
         wait_until_replaced(cluster, holders[13]).await;
         let has_left = || node.get_status().region_count == 0;
         assert!(!cluster.wait_until(3 * SCRUB_INTERVAL, has_left).await);
+    });
+}
+
+/// The salvage forgets the range, and no descriptor names the replaced holder any more.
+#[test]
+fn leave_waits_for_the_quarantined_fragments_of_a_forgotten_range() {
+    run_script(disable_spares(build_small_store_options(1000)), async |cluster| {
+        let keys = start_with_tables(cluster, 20).await;
+        let holders = cluster.list_holders(KEY.as_bytes());
+        let (peer, absent) = (holders[13], &holders[9..13]);
+        cluster.crash_peer(peer, CrashKind::Kill);
+        for suffix in [".manifest", ".table", ".log"] {
+            cluster.start_read_errors(peer, suffix);
+        }
+        let process = cluster.create_process();
+        cluster.inject_disk_fault(peer, |disk| {
+            dorado_node::force_salvage(Arc::new(disk.clone()), &process).unwrap()
+        });
+        absent.iter().for_each(|&holder| cluster.crash_peer(holder, CrashKind::Kill));
+        for &holder in &holders[9..] {
+            wait_until_replaced(cluster, holder).await;
+        }
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        block_placement(cluster, peer);
+        cluster.start_peer(peer);
+        let has_left = || cluster.get_node(peer).unwrap().get_status().region_count == 0;
+        cluster.get_node(peer).unwrap().set_leaving(true);
+        assert!(!cluster.wait_until(3 * SCRUB_INTERVAL, has_left).await, "the leave has ended");
+        absent.iter().for_each(|&holder| cluster.start_peer(holder));
+        wait_until(cluster, "the leave ends despite the read errors", has_left).await;
+        assert_eq!(scan_all(cluster, holders[0]).await, keys);
+        cluster.clear_disk_faults(peer);
     });
 }

@@ -52,10 +52,14 @@ fn lose_holders_during_sync(has_power_loss: bool) {
             let holders = cluster.create_process().as_runtime().sample_items(holders.to_vec(), 14);
             block_sync(cluster);
             replace_holders(cluster, &holders[..replaced_count]).await;
-            holders[14 - lost_count..].iter().for_each(|&peer| cluster.replace_identity(peer));
+            let lost = &holders[14 - lost_count..];
             if has_power_loss {
                 cut_power(cluster);
+                let peers = (0..PEER_COUNT).filter(|peer| !lost.contains(peer));
+                peers.for_each(|peer| cluster.start_peer(peer));
+                crate::witnesses::answer_only_as_witnesses(cluster, lost).await;
             }
+            lost.iter().for_each(|&peer| cluster.replace_identity(peer));
             assert_recovers(cluster, &keys).await;
         });
     }

@@ -492,9 +492,9 @@ fn restored_peers_accept_no_restore_while_later_holders_are_silent() {
     assert_restarted_peers_count_silent_holders(true);
 }
 
-/// Declares the range lost while its holders are stopped, and restarts them in a partition. The network
-/// has `peer_count` peers until they stop, and then 28.
-fn assert_former_holders_serve_nothing(peer_count: usize) {
+/// Declares the range lost while its holders are stopped, and restarts `returning_count` of them in a
+/// partition. The network has `peer_count` peers until they stop, and then 28.
+fn assert_former_holders_serve_nothing(peer_count: usize, returning_count: usize) {
     let mut versions = None;
     run_scenario(build_options(1000), async |cluster| {
         cluster.start_network(peer_count).await?;
@@ -509,7 +509,7 @@ fn assert_former_holders_serve_nothing(peer_count: usize) {
         cluster.install_descriptor(others[0], declaration.descriptor).await.unwrap();
         let written = put_value(cluster, others[0], KEY).await;
         let partition = cluster.get_network().add_partition(&holders, &others);
-        holders.iter().for_each(|&peer| cluster.start_peer(peer));
+        holders[..returning_count].iter().for_each(|&peer| cluster.start_peer(peer));
         cluster.sleep(2 * STEP_TIMEOUT).await;
         let mut reads = vec![get_version(cluster, holders[0]).await];
         cluster.get_network().remove_fault(partition);
@@ -528,14 +528,19 @@ fn assert_former_holders_serve_nothing(peer_count: usize) {
 
 #[test]
 fn former_holders_that_restart_in_a_long_partition_cause_no_stale_read() {
-    assert_former_holders_serve_nothing(28);
+    assert_former_holders_serve_nothing(28, 14);
+}
+
+#[test]
+fn eleven_former_holders_that_restart_with_most_of_their_witnesses_cause_no_stale_read() {
+    assert_former_holders_serve_nothing(16, 11);
 }
 
 /// The former holders cannot tell this from a power loss that has destroyed two machines.
 #[test]
 #[should_panic(expected = "a former holder returned the overwritten version")]
 fn former_holders_that_restart_with_most_of_their_witnesses_cause_no_stale_read() {
-    assert_former_holders_serve_nothing(16);
+    assert_former_holders_serve_nothing(16, 14);
 }
 
 #[test]

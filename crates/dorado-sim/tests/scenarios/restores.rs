@@ -49,9 +49,11 @@ fn four_restored_holders_wait_for_a_sixth_that_is_not() {
                 .concat()
                 .iter()
                 .for_each(|&peer| cluster.start_peer(peer));
+            crate::witnesses::answer_only_as_witnesses(cluster, absent).await;
             assert_refused_for_a_while(cluster, outsiders[0]).await;
 
             cluster.start_peer(absent[0]);
+            crate::witnesses::answer_only_as_witnesses(cluster, absent).await;
             wait_until_replaced(cluster, absent[1]).await;
             absent.iter().for_each(|&peer| cluster.start_peer(peer));
             wait_until_stable(cluster).await;

@@ -17,6 +17,23 @@ pub fn kill_peers(cluster: &Cluster, peers: &[usize]) {
     peers.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
 }
 
+/// Lets those of `peers` that are stopped answer as witnesses, but not as holders, and stops them again.
+/// Restarted holders then count as in a large network, where the absent holders are not their witnesses.
+pub async fn answer_only_as_witnesses(cluster: &Cluster, peers: &[usize]) {
+    let stopped = Vec::from_iter(peers.iter().copied().filter(|&peer| !cluster.is_running(peer)));
+    if stopped.is_empty() {
+        return;
+    }
+    let blocked = stopped.clone();
+    let fault = block_requests(cluster, move |message, _| {
+        blocked.contains(&message.source) || blocked.contains(&message.target)
+    });
+    stopped.iter().for_each(|&peer| cluster.start_peer(peer));
+    cluster.sleep(3 * FAILURE_TIMEOUT).await;
+    kill_peers(cluster, &stopped);
+    cluster.get_network().remove_fault(fault);
+}
+
 /// Deletes the witness records from `snapshots`, which release 3119c58 does not write.
 pub async fn remove_witness_records(cluster: &Cluster, snapshots: &[(usize, MemoryFileSystem)]) {
     for (_, disk) in snapshots {
@@ -236,7 +253,7 @@ fn position_records_flag_no_peer_after_power_losses_or_an_erased_directory() {
 #[test]
 fn device_clones_on_other_machines_do_not_fork_a_range() {
     let set_machine = |disks: &[(usize, MemoryFileSystem)], number| {
-        let identity = MachineIdentity { hardware: Some(number), installation: None };
+        let identity = MachineIdentity { hardware: Some(number), ..Default::default() };
         disks.iter().for_each(|(_, disk)| disk.set_machine_identity(identity));
     };
     run_on_range(14, async |cluster, holders, _| {
@@ -254,14 +271,17 @@ fn device_clones_on_other_machines_do_not_fork_a_range() {
             |side: &[usize]| cluster.get_node(side[0]).unwrap().list_adopted_descriptors()[0].epoch;
 
         cluster.sleep(2 * FAILURE_TIMEOUT).await;
+        let other_side = take_snapshots(cluster, sides[1]);
         restart_peers(cluster, &[sides[0], cloned].concat());
+        answer_only_as_witnesses(cluster, sides[1]).await;
         wait_until(cluster, "an epoch begins", || get_adopted_epoch(sides[0]) > epoch).await;
         kill_peers(cluster, holders);
         let originals = take_snapshots(cluster, cloned);
 
         cluster.sleep(2 * FAILURE_TIMEOUT).await;
-        restart_peers(cluster, sides[1]);
+        start_from_snapshots(cluster, &other_side);
         start_from_snapshots(cluster, &clones);
+        assert_eq!(count_flagged_peers(cluster, cloned), cloned.len(), "flagged without a witness");
         cluster.sleep(30 * FAILURE_TIMEOUT).await;
         assert!(get_adopted_epoch(sides[1]) <= epoch, "the clones have decided an epoch");
         assert_eq!(count_flagged_peers(cluster, cloned), cloned.len());
@@ -281,13 +301,11 @@ fn rollback_of_every_peer_is_recognized() {
 }
 
 /// The clones have the machine identities of their originals, so each side of the partition sees only a
-/// restart of the four holders. No message passes between the sides,
-/// so they run one after the other.
-#[test]
-#[should_panic(expected = "two were decided")]
-fn device_clones_on_both_sides_of_a_partition_do_not_fork_a_range() {
+/// restart. No message passes between the sides, so they run one after the other.
+fn assert_clones_do_not_fork(clone_count: usize) {
     run_on_range(14, async |cluster, holders, _| {
-        let (sides, cloned) = ([&holders[..5], &holders[5..10]], &holders[10..]);
+        let (cloned, others) = holders.split_at(clone_count);
+        let sides = others.chunks(others.len() / 2);
         let epoch = get_descriptor(cluster).epoch;
         kill_peers(cluster, holders);
         let clones = take_snapshots(cluster, cloned);
@@ -297,14 +315,64 @@ fn device_clones_on_both_sides_of_a_partition_do_not_fork_a_range() {
             cluster.sleep(2 * FAILURE_TIMEOUT).await;
             restart_peers(cluster, side);
             start_from_snapshots(cluster, &clones);
-            let get_adopted =
-                || cluster.get_node(side[0]).unwrap().list_adopted_descriptors().remove(0);
-            wait_until(cluster, "an epoch begins", || get_adopted().epoch > epoch).await;
-            descriptors.push(get_adopted());
+            descriptors.extend(wait_for_successor(cluster, side[0], epoch).await);
             kill_peers(cluster, holders);
         }
-        assert!(descriptors[0] == descriptors[1], "two were decided for one epoch");
+        assert!(descriptors.len() < 2, "two were decided for one epoch");
+        holders.iter().for_each(|&peer| cluster.start_peer(peer));
     });
+}
+
+/// Returns the first descriptor after `epoch` that `peer` adopts within the time of a step.
+async fn wait_for_successor(cluster: &Cluster, peer: usize, epoch: u64) -> Option<Arc<Descriptor>> {
+    let find_successor = || {
+        let adopted = cluster.get_node(peer).unwrap().list_adopted_descriptors();
+        adopted.into_iter().find(|descriptor| descriptor.epoch > epoch)
+    };
+    cluster.wait_until(STEP_TIMEOUT, || find_successor().is_some()).await.then(find_successor)?
+}
+
+#[test]
+fn device_clones_on_both_sides_of_a_partition_do_not_fork_a_range() {
+    [4, 8].into_iter().for_each(assert_clones_do_not_fork);
+}
+
+/// Each side has 12 holders, which must serve.
+#[test]
+#[should_panic(expected = "two were decided")]
+fn ten_device_clones_do_not_fork_a_range() {
+    assert_clones_do_not_fork(10);
+}
+
+/// Partitions 9 running holders from the other 5, which `clone_count` clones of the 9 then join.
+fn assert_clones_of_running_holders_do_not_fork(clone_count: usize) {
+    run_on_range(14, async |cluster, holders, _| {
+        let (majority, minority) = holders.split_at(9);
+        let epoch = get_descriptor(cluster).epoch;
+        let clones = take_snapshots(cluster, &majority[..clone_count]);
+        let partition = cluster.get_network().add_partition(majority, minority);
+        restart_peers(cluster, &majority[8..]);
+        assert!(wait_for_successor(cluster, majority[0], epoch).await.is_some());
+        kill_peers(cluster, majority);
+        cluster.sleep(2 * FAILURE_TIMEOUT).await;
+        cluster.get_network().remove_fault(partition);
+        let originals = take_snapshots(cluster, majority);
+        start_from_snapshots(cluster, &clones);
+        let successor = wait_for_successor(cluster, minority[0], epoch).await;
+        assert!(successor.is_none(), "two were decided for one epoch");
+        start_from_snapshots(cluster, &originals);
+    });
+}
+
+#[test]
+fn six_clones_of_running_holders_do_not_fork_a_range() {
+    assert_clones_of_running_holders_do_not_fork(6);
+}
+
+#[test]
+#[should_panic(expected = "two were decided")]
+fn seven_clones_of_running_holders_do_not_fork_a_range() {
+    assert_clones_of_running_holders_do_not_fork(7);
 }
 
 /// Starts `old_count` snapshots among `peer_count` peers, while the peers without a slot are unreachable.
@@ -322,6 +390,44 @@ fn assert_snapshots_wait(peer_count: usize, old_count: usize) {
 #[test]
 fn snapshots_wait_for_witnesses_that_stay_unreachable() {
     assert_snapshots_wait(18, 10);
+}
+
+#[test]
+fn snapshots_wait_for_three_to_five_silent_holders() {
+    for old_count in 9..=11 {
+        run_with_snapshots(14, old_count, async |cluster, snapshots, _| {
+            let epoch = get_descriptor(cluster).epoch;
+            // The second process must await the same witnesses.
+            start_from_snapshots(cluster, snapshots);
+            cluster.sleep(30 * FAILURE_TIMEOUT).await;
+            restart_peers(cluster, &cluster.list_running_peers());
+            cluster.sleep(30 * FAILURE_TIMEOUT).await;
+            assert_eq!(get_descriptor(cluster).epoch, epoch, "the old disks have decided an epoch");
+            (0..14).for_each(|peer| cluster.start_peer(peer));
+        });
+    }
+}
+
+/// The absent holders have the write, and no witness has a position from after it.
+#[test]
+#[should_panic(expected = "the old disks have decided an epoch")]
+fn snapshots_wait_for_three_silent_holders_although_their_witnesses_answer() {
+    run_on_range(14, async |cluster, holders, _| {
+        let fault = cluster.get_network().add_filter(|message| match message.decode_request() {
+            Some(Request::Peer(PeerRequest::RecallPosition(_))) => Verdict::Reset,
+            _ => Verdict::Deliver,
+        });
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        let (epoch, snapshots) = (get_descriptor(cluster).epoch, take_snapshots(cluster, holders));
+        put_value(cluster, holders[0], KEY).await;
+        kill_peers(cluster, holders);
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        cluster.get_network().remove_fault(fault);
+        start_from_snapshots(cluster, &snapshots[..11]);
+        answer_only_as_witnesses(cluster, &holders[11..]).await;
+        let successor = wait_for_successor(cluster, holders[0], epoch).await;
+        assert!(successor.is_none(), "the old disks have decided an epoch");
+    });
 }
 
 /// A release without witnesses has saved no record of them.
@@ -467,6 +573,9 @@ fn assert_moved_witnesses_count(has_witness_records: bool) {
         }
         start_from_snapshots(cluster, &disks);
         outsiders.iter().for_each(|&peer| _ = cluster.move_peer(peer));
+        if has_witness_records {
+            answer_only_as_witnesses(cluster, &holders[13..]).await;
+        }
         cluster.sleep(30 * FAILURE_TIMEOUT).await;
         let result = get_version(cluster, holders[0]).await;
         assert_eq!(result, Ok(Some(version)), "witnesses at new addresses do not count");
@@ -516,6 +625,46 @@ fn power_cut_that_destroys_five_peers_needs_no_operator() {
     run_after_power_cut(13, async |_, _, _| {});
 }
 
+/// Cuts the power of 14 peers, and starts 11. `recover` gets the holders, and must end their wait.
+fn run_without_three_holders(recover: impl AsyncFnOnce(&Cluster, &[usize])) {
+    run_on_range(14, async |cluster, holders, _| {
+        let version = overwrite_value(cluster, holders[0]).await;
+        holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::PowerLoss));
+        holders[..11].iter().for_each(|&peer| cluster.start_peer(peer));
+        cluster.sleep(30 * FAILURE_TIMEOUT).await;
+        recover(cluster, holders).await;
+        cluster.sleep(15 * FAILURE_TIMEOUT).await;
+        let result = get_version(cluster, holders[0]).await;
+        assert_eq!(result, Ok(Some(version)), "the intact range is blocked");
+        holders.iter().for_each(|&peer| cluster.start_peer(peer));
+    });
+}
+
+#[test]
+fn twelfth_holder_ends_the_wait_after_a_power_cut() {
+    run_without_three_holders(async |cluster, holders| cluster.start_peer(holders[11]));
+}
+
+#[test]
+fn acceptance_ends_the_wait_for_three_holders_that_are_gone() {
+    run_without_three_holders(async |cluster, holders| {
+        let propose = async move |node: dorado_node::Node| {
+            let node = node.with_force(true);
+            node.propose_restore_acceptances(KeyInterval::default(), 1, STEP_TIMEOUT).await
+        };
+        let mut page = cluster.run_request(holders[0], "propose", propose).await.unwrap();
+        let acceptance = page.declarations.remove(0);
+        cluster.install_descriptor(holders[0], acceptance.descriptor).await.unwrap();
+    });
+}
+
+/// The holders cannot tell this from `snapshots_wait_for_three_to_five_silent_holders`.
+#[test]
+#[should_panic(expected = "the intact range is blocked")]
+fn intact_range_recovers_from_a_power_cut_that_destroys_three_of_fourteen_peers() {
+    run_without_three_holders(async |_, _| {});
+}
+
 #[test]
 fn power_cut_needs_no_operator_although_many_peers_return_late() {
     run_after_power_cut(10, async |cluster, returning, others| {
@@ -536,6 +685,7 @@ fn peers_that_have_left_are_no_missing_witnesses_after_a_power_cut() {
         let version = overwrite_value(cluster, holders[0]).await;
         holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::PowerLoss));
         holders[..11].iter().for_each(|&peer| cluster.start_peer(peer));
+        answer_only_as_witnesses(cluster, &holders[13..]).await;
         cluster.sleep(30 * FAILURE_TIMEOUT).await;
         assert_eq!(get_version(cluster, holders[0]).await, Ok(Some(version)));
         holders.iter().chain(outsiders).for_each(|&peer| cluster.start_peer(peer));

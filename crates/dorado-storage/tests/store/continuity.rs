@@ -4,8 +4,8 @@ use std::{fs, os::unix::fs::MetadataExt, path::Path, process::Command, sync::Arc
 
 use dorado_core::packing;
 use dorado_storage::{
-    DirectoryFileSystem, FileSystem, MachineIdentity, MemoryFileSystem, ROLLBACK_RECORD_NAME,
-    Rollback, Store, StoreOptions, WriteBatch,
+    DirectoryFileSystem, FileSystem, InstallationAge, MachineIdentity, MemoryFileSystem,
+    ROLLBACK_RECORD_NAME, Rollback, Store, StoreOptions, WriteBatch,
 };
 
 use crate::harness::*;
@@ -178,12 +178,40 @@ fn device_clone_is_a_copy_only_if_both_machines_are_known_to_differ() {
     ] {
         let disk = MemoryFileSystem::new();
         let open_on_machine = |(hardware, installation)| {
-            disk.set_machine_identity(MachineIdentity { hardware, installation });
+            disk.set_machine_identity(MachineIdentity {
+                hardware,
+                installation,
+                ..Default::default()
+            });
             open_memory(&disk)
         };
         open_on_machine(recorded).write_rows(create_rows([0], 10)).unwrap();
         assert_eq!(take_rollback(&open_on_machine(found)), expected, "{recorded:?}, {found:?}");
         assert_eq!(take_rollback(&open_on_machine(found)), None, "{recorded:?}, {found:?}");
+    }
+}
+
+/// Its first change equals the start of a clone of a machine that is in its first boot.
+#[test]
+fn machine_id_that_each_boot_generates_is_evidence_only_once() {
+    use InstallationAge::*;
+    let disk = MemoryFileSystem::new();
+    for (id, installation_age, is_copy) in [
+        (1, CurrentBoot, false),
+        (2, CurrentBoot, true),
+        (2, CurrentBoot, false),
+        (3, CurrentBoot, false),
+        (4, CurrentBoot, false),
+        (4, EarlierBoot, false),
+        (5, CurrentBoot, true),
+        (6, CurrentBoot, true),
+    ] {
+        let installation = Some(id);
+        let identity = MachineIdentity { installation, installation_age, ..Default::default() };
+        disk.set_machine_identity(identity);
+        let test = open_memory(&disk);
+        assert_eq!(take_rollback(&test).is_some(), is_copy, "{identity:?}");
+        test.write_rows(create_rows([0], 10)).unwrap();
     }
 }
 

@@ -38,6 +38,8 @@ struct Faults {
     read_stall: Option<Receiver<()>>,
     /// The same for the next open.
     open_stall: Option<Receiver<()>>,
+    /// Opening the file of this name fails with `EIO`.
+    unopenable_name: Option<String>,
     /// The duration of each read on a worker thread.
     timed_read_delay: Duration,
     /// Another probe of the device ends during each sync of the directory.
@@ -100,6 +102,10 @@ impl FileSystem for FaultyDisk {
         self.disk.list_files()
     }
 
+    fn can_block(&self) -> bool {
+        true
+    }
+
     fn has_file(&self, name: &str) -> io::Result<bool> {
         self.disk.has_file(name)
     }
@@ -114,6 +120,9 @@ impl FileSystem for FaultyDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let open_stall = self.faults.lock().open_stall.take();
         open_stall.inspect(|receiver| _ = receiver.recv_timeout(Duration::from_secs(60)));
+        if self.faults.lock().unopenable_name.as_deref() == Some(name) {
+            return Err(Errno::IO.into());
+        }
         Ok(self.wrap_file(name, self.disk.open_file(name)?))
     }
 
@@ -668,15 +677,56 @@ fn concurrent_probes_of_the_device_find_a_bad_sector() {
     assert!(!verify_first_fragment(&test).unwrap());
 }
 
-/// The first read of a file opens it on the calling thread.
 #[test]
-#[should_panic(expected = "the read waits for the hung open")]
 fn read_times_out_on_a_hung_open() {
     let (disk, test) = create_store(create_rows(0..20, 5000));
     test.store.enable_read_timeout();
-    let ((_stall_sender, stall_receiver), (sender, receiver)) = (channel(), channel());
+    let (stall_sender, stall_receiver) = channel();
     disk.faults.lock().open_stall = Some(stall_receiver);
-    std::thread::spawn(move || sender.send(read_all_rows(&test.store).is_ok()));
-    let result = receiver.recv_timeout(Duration::from_secs(5));
-    assert!(result.is_ok(), "the read waits for the hung open");
+    let result = read_all_rows(&test.store);
+    assert!(matches!(result, Err(StoreError::ReadTimeout)), "the read waits for the hung open");
+    drop(stall_sender);
+    let rows = retry_after_timeouts(|| read_all_rows(&test.store)).unwrap();
+    assert!(rows == create_rows(0..20, 5000));
+}
+
+#[test]
+fn log_file_that_cannot_be_opened_is_quarantined() {
+    let (disk, test) = create_store(create_rows(0..200, 25));
+    test.write_rows(create_rows([200], 25)).unwrap();
+    drop(test);
+    disk.faults.lock().unopenable_name = Some("store-00000002.log".into());
+    assert!(matches!(salvage_store(disk.clone()), Err(StoreError::Unreadable(_))));
+    quarantine_store(disk.clone()).unwrap();
+    let test = disk.open_store().unwrap();
+    assert!(read_all_rows(&test.store).unwrap() == create_rows(0..200, 25));
+    assert!(test.store.may_have_quarantined_files());
+}
+
+#[test]
+fn unreadable_mark_counts_as_a_copy_only_after_a_salvage() {
+    let has_rollback = |test: TestStore| {
+        test.store.list_metadata().iter().any(|(name, _)| name == ROLLBACK_RECORD_NAME)
+    };
+    let create_faults = |name: Option<&str>| Faults {
+        unreadable: name.is_none().then_some(("store.mark", 0..512)),
+        unopenable_name: name.map(Into::into),
+        ..Faults::default()
+    };
+    for unopenable_name in [None, Some("store.mark"), Some("store.anchor")] {
+        for is_salvaged in [false, true] {
+            let (disk, test) = create_store(create_rows(0..20, 25));
+            drop(test);
+            *disk.faults.lock() = create_faults(unopenable_name);
+            assert!(matches!(disk.open_store(), Err(StoreError::Damaged(_))));
+            assert!(matches!(salvage_store(disk.clone()), Err(StoreError::Unreadable(_))));
+            match is_salvaged {
+                true => drop(quarantine_store(disk.clone()).unwrap()),
+                false => *disk.faults.lock() = Faults::default(),
+            }
+            let test = disk.open_store().unwrap();
+            assert!(read_all_rows(&test.store).unwrap() == create_rows(0..20, 25));
+            assert_eq!(has_rollback(test), is_salvaged, "{unopenable_name:?}");
+        }
+    }
 }

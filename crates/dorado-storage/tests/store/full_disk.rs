@@ -1,6 +1,10 @@
 //! A disk that other programs have filled completely.
 
-use dorado_storage::{FileSystem, MemoryFileSystem, StoreError, StoreOptions, WriteBatch};
+use std::sync::Arc;
+
+use dorado_storage::{
+    FileSystem, MemoryFileSystem, ReadErrorPolicy, Store, StoreError, StoreOptions, WriteBatch,
+};
 
 use crate::harness::*;
 
@@ -56,5 +60,32 @@ fn reserve_admits_metadata_and_deletions_and_is_restored() {
         test.write_rows(create_rows(0..2000, 10_000)).unwrap();
         assert!(disk.open_file(RESERVE_NAME).is_ok());
         assert!(test.get_failure().is_none());
+    }
+}
+
+#[test]
+fn damaged_tables_are_salvaged_on_a_full_disk() {
+    for has_read_errors in [false, true] {
+        let (disk, options) = (MemoryFileSystem::new(), StoreOptions::default());
+        disk.set_capacity(Some(100 << 20));
+        let test = TestStore::open(&disk, &options).unwrap();
+        for start in (0..12_000).step_by(1000) {
+            test.write_rows(create_rows(start..start + 1000, 1000)).unwrap();
+        }
+        disk.kill_process();
+        fill_disk(&disk);
+        let mut tables = disk.list_files().unwrap();
+        tables.retain(|(name, _)| name.ends_with(".table"));
+        for (name, length) in &tables {
+            match has_read_errors {
+                true => disk.set_bad_sector(name, length / 2, Default::default()).unwrap(),
+                false => assert!(disk.flip_byte(name, length / 2)),
+            }
+        }
+        let (runtime, policy) = (ManualRuntime::default(), ReadErrorPolicy::QuarantineWithinLimit);
+        Store::salvage_with_policy(Arc::new(disk.clone()), &runtime, &options, policy, |_| Ok(()))
+            .unwrap();
+        let rows = read_all_rows(&TestStore::open(&disk, &options).unwrap().store).unwrap();
+        assert!(rows.len() >= 12_000 - 20 * tables.len(), "{} rows remain", rows.len());
     }
 }

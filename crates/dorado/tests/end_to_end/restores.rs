@@ -260,6 +260,28 @@ async fn one_of_two_running_copies_of_a_directory_exits_and_does_not_start_again
     wait_for_contents(&cluster, &records).await;
 }
 
+#[tokio::test]
+async fn moved_peer_that_has_caught_up_outlasts_its_copy() {
+    let mut cluster = Cluster::start(PEER_COUNT, "").await;
+    let records = generate_records("a", 5, 100);
+    cluster.write_all_fragments(0, &records).await;
+    cluster.kill_peers([13]).await;
+    let data_dir = cluster.get_peer(13).data_dir;
+    fs::rename(&data_dir, cluster.get_path("peer-14")).unwrap();
+    copy_directory(&cluster.get_path("peer-14"), &data_dir);
+    cluster.restart_peers([13]).await;
+    cluster.write_all_fragments(13, &generate_records("b", 5, 100)).await;
+    let flags = format!("--network cluster/network --join {}", cluster.get_listen_address(0));
+    // The original counts the conflicts of all copies.
+    for index in 15..18 {
+        copy_directory(&cluster.get_path("peer-14"), &cluster.get_path(&format!("peer-{index}")));
+        let output = cluster.spawn_node(index, &flags).wait_for_exit().await;
+        output.assert_exit(1, "another running process has the key");
+    }
+    cluster.write_all_fragments(13, &generate_records("c", 5, 100)).await;
+    assert!(!data_dir.join("duplicate").exists());
+}
+
 /// The clients of one relay also advertise the same address.
 #[tokio::test]
 async fn copy_of_a_stopped_peer_exits_although_it_advertises_the_same_address() {

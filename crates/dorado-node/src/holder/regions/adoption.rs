@@ -149,6 +149,7 @@ impl RegionStore {
             && slot.is_some_and(|slot| {
                 slot.incarnation != self.incarnation && slot.synced_epoch.is_some()
             });
+        region.flag_if_displaced(self.peer_id, self.incarnation);
         region.accept_restore(self.peer_id, self.incarnation);
         region.record_complete_epoch(self.peer_id, self.incarnation);
         // A spare of another slot would drop these fragments unasked, although their holder may be gone.

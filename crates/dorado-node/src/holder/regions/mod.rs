@@ -335,9 +335,7 @@ impl LocalStore for RegionStore {
     }
 
     fn report_duplicate(&self) {
-        if self.has_flagged_regions() {
-            self.record_failure(&mut self.state.write(), StoreError::Duplicated);
-        }
+        self.yield_to_duplicate();
     }
 
     fn write_unshown_record(&self, name: &[u8], record: Bytes) -> bool {

@@ -130,7 +130,10 @@ impl RegionStore {
 mod tests {
     use std::io;
 
-    use dorado_core::{Contact, Descriptor, Rectangle};
+    use dorado_core::{
+        Contact, Descriptor, Rectangle,
+        region::{Role, SyncedMark},
+    };
     use dorado_runtime::TokioRuntime;
     use dorado_storage::{File, Rollback};
 
@@ -190,6 +193,32 @@ mod tests {
         regions.store.wait_until_durable(regions.store.get_last_sequence()).await.unwrap();
         regions.store.close().await;
         regions.get_rollback().map(|(rollback, _)| rollback)
+    }
+
+    /// The copy, which is incarnation 2, may stop before any witness or descriptor has recorded its Sync.
+    #[tokio::test]
+    async fn process_whose_slot_a_copy_has_entered_does_not_stand_in() {
+        let runtime: Arc<dyn Runtime> = Arc::new(TokioRuntime::from_current());
+        let disk: Arc<dyn FileSystem> = Arc::new(MemoryFileSystem::new());
+        let store = RegionStore::open_store(&StoreOptions::default(), &disk, &runtime).unwrap();
+        let regions = RegionStore::load(store, PEER_ID, Incarnation(1), runtime).unwrap();
+        let mut descriptor = Descriptor::new_first(std::array::from_fn(|index| {
+            (Contact { id: PeerId([index as u8; 16]), address: ([0; 4], 1).into() }, Incarnation(1))
+        }));
+        let rectangle = Rectangle::default();
+        descriptor.slots[0].synced_epoch = Some(descriptor.slots[0].entry_epoch);
+        regions.adopt_without_region(&Arc::new(descriptor.clone()));
+        let state = &mut regions.state.write();
+        let first = state.regions.get_mut(&rectangle).unwrap();
+        first.region.finish_sync(SyncedMark::new(&descriptor, 0));
+        let roles = [1, 2, 1].map(|incarnation| {
+            descriptor.epoch += 1;
+            descriptor.slots[0].entry_epoch = descriptor.epoch;
+            descriptor.slots[0].incarnation = Incarnation(incarnation);
+            regions.replace_region(state, rectangle.clone(), &Arc::new(descriptor.clone()));
+            state.regions.get(&rectangle).unwrap().value.role
+        });
+        assert_eq!(roles, [Role::StandIn, Role::Restored, Role::Restored]);
     }
 
     #[tokio::test]

@@ -100,7 +100,7 @@ impl RegionStore {
         }
     }
 
-    fn has_record(&self, record_name: &[u8]) -> bool {
+    pub(super) fn has_record(&self, record_name: &[u8]) -> bool {
         self.store.list_metadata().iter().any(|(name, _)| name == record_name)
     }
 
@@ -218,15 +218,27 @@ impl RegionStore {
             self.start_lineage(state, rank);
             return self.save_lineage(state);
         }
-        let has_synced = (state.regions.iter().filter_map(|piece| piece.value.region.synced_mark))
-            .any(|mark| mark.incarnation == self.incarnation);
-        if !is_duplicate && !has_synced {
+        if !is_duplicate && !self.has_synced(state) {
             return self.flag_regions(state, Rollback::Truncated, rank);
         }
         let mut history = state.continuity.history.clone();
         history.flagged_rank = rank;
         self.save_rollback(history)?;
         Err(if is_duplicate { StoreError::Duplicated } else { StoreError::Outdated })
+    }
+
+    fn has_synced(&self, state: &RegionState) -> bool {
+        (state.regions.iter().filter_map(|piece| piece.value.region.synced_mark))
+            .any(|mark| mark.incarnation == self.incarnation)
+    }
+
+    /// Stops this process for a running copy, unless its disk was trusted or it has run Sync. That Sync
+    /// has made every other copy an old disk, which stops instead.
+    pub(super) fn yield_to_duplicate(&self) {
+        let state = &mut self.state.write();
+        if state.continuity.has_flagged && !self.has_synced(state) {
+            self.record_failure(state, StoreError::Duplicated);
+        }
     }
 
     /// Fails if a region in `rectangles` shows that a copy of this disk has run Sync in its place. That copy

@@ -7,16 +7,21 @@
 
 use std::{cell::RefCell, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use dorado_core::{Key, Rectangle};
 use dorado_runtime::Runtime;
 use dorado_storage::{
-    FileSystem, Loss, Metadata, ReadErrorPolicy, Store, StoreError, StoreOptions, WriteBatch,
+    FileSystem, Loss, Metadata, ROLLBACK_RECORD_NAME, ReadErrorPolicy, Store, StoreError,
+    StoreOptions, WriteBatch,
 };
 
 use super::{
     metadata::{REGION_RECORD_PREFIX, check_metadata, read_regions, read_version, save_region},
     migration::decode_region,
 };
+
+/// An empty record, which exists while quarantined files may have required fragments of forgotten ranges.
+const ORPHANED_QUARANTINE_RECORD_NAME: &[u8] = b"orphaned-quarantine";
 
 /// What a salvage would drop because of read errors.
 #[derive(Clone)]
@@ -25,8 +30,10 @@ pub struct SalvagePlan {
     pub finding: String,
     /// The metadata that is readable.
     pub metadata: Metadata,
-    /// The regions that would lose their marks.
+    /// The regions that would lose their marks, or be flagged as restored.
     pub rectangles: Vec<Rectangle>,
+    /// False if only the mark files are unreadable, so that the regions would merely be flagged.
+    pub has_loss: bool,
     /// True if every region would be lost, also any that `rectangles` lacks.
     pub has_lost_batches: bool,
 }
@@ -36,10 +43,11 @@ impl SalvagePlan {
         let (version, losses) = (read_version(&metadata)?, Loss::list_records(&metadata)?);
         let has_lost_batches = losses.iter().any(|(_, loss)| *loss == Loss::Batches);
         let is_affected = |rectangle: &Rectangle| {
-            losses.iter().any(|(_, loss)| match loss {
-                Loss::Rows(lost) => lost.iter().any(|lost| lost.overlaps(&rectangle.interval)),
-                Loss::Batches => true,
-            })
+            metadata.contains_key(ROLLBACK_RECORD_NAME)
+                || losses.iter().any(|(_, loss)| match loss {
+                    Loss::Rows(lost) => lost.iter().any(|lost| lost.overlaps(&rectangle.interval)),
+                    Loss::Batches => true,
+                })
         };
         // After the loss of a migration's batch, some regions have another version.
         let rectangles = (metadata.iter())
@@ -48,7 +56,13 @@ impl SalvagePlan {
             .filter(|(rectangle, region)| region.has_marks() && is_affected(rectangle))
             .map(|(rectangle, _)| rectangle)
             .collect();
-        Ok(SalvagePlan { finding, metadata, rectangles, has_lost_batches })
+        Ok(SalvagePlan {
+            finding,
+            metadata,
+            rectangles,
+            has_loss: !losses.is_empty(),
+            has_lost_batches,
+        })
     }
 
     /// Salvages the store, unless its read errors now affect a region that this plan lacks.
@@ -62,6 +76,7 @@ impl SalvagePlan {
         let check_plan = |metadata: &Metadata| {
             let current = SalvagePlan::new(self.finding.clone(), metadata.clone())?;
             let is_covered = current.has_lost_batches <= self.has_lost_batches
+                && current.has_loss <= self.has_loss
                 && current.rectangles.iter().all(|rectangle| self.rectangles.contains(rectangle));
             if is_covered { Ok(()) } else { Err(StoreError::Unreadable(current.finding)) }
         };
@@ -119,6 +134,18 @@ impl super::RegionStore {
         self.store.may_have_unreadable_fragments()
     }
 
+    /// Returns true if quarantined files may have required fragments of ranges that a salvage has forgotten.
+    pub fn has_orphaned_quarantine(&self) -> bool {
+        self.store.may_have_quarantined_files() && self.has_record(ORPHANED_QUARANTINE_RECORD_NAME)
+    }
+
+    /// Records that no range requires the fragments in the quarantined files.
+    pub fn release_orphaned_quarantine(&self) -> Result<(), StoreError> {
+        let mut batch = WriteBatch::default();
+        batch.put_metadata(ORPHANED_QUARANTINE_RECORD_NAME.to_vec(), None);
+        self.store.write_batch(batch).map(drop)
+    }
+
     /// Runs [`Store::check_quarantine`], and stops the store if fragments can return.
     pub async fn check_quarantine(&self, max_age: Duration) -> Result<(), StoreError> {
         let store = self.store.clone();
@@ -161,6 +188,9 @@ pub(super) fn discard_regions_if_batches_are_lost(store: &Store) -> Result<bool,
         if name.starts_with(REGION_RECORD_PREFIX) {
             batch.put_metadata(name, None);
         }
+    }
+    if store.may_have_quarantined_files() {
+        batch.put_metadata(ORPHANED_QUARANTINE_RECORD_NAME.to_vec(), Some(Bytes::new()));
     }
     super::archive::discard_settled_counters(store, &mut batch)?;
     tracing::warn!("the store has lost writes of unknown keys; every range will run Sync again");
