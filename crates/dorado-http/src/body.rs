@@ -22,8 +22,8 @@ use http_body_util::BodyExt;
 use tokio::time::timeout;
 
 use crate::{
+    body_shares::ShareCharge,
     error::{ApiError, ErrorCode},
-    request_memory::create_overload_error,
 };
 
 /// Maximum duration of discarding one body.
@@ -46,7 +46,7 @@ pub struct RequestBody {
     account: Arc<MemoryAccount>,
     charge: Option<MemoryCharge>,
     /// The body also counts here until it has arrived, and does not wait for room.
-    pub share: Option<Arc<MemoryAccount>>,
+    pub share: Option<ShareCharge>,
     is_being_read: Arc<AtomicBool>,
 }
 
@@ -79,21 +79,30 @@ impl RequestBody {
         limit: BodyLimit,
         idle_timeout: Duration,
     ) -> Result<BytesMut, ApiError> {
+        let Some(share) = self.share.take() else {
+            return self.read_frames(limit, idle_timeout, None).await;
+        };
+        tokio::select! {
+            biased;
+            error = share.wait_for_eviction() => Err(error),
+            result = self.read_frames(limit, idle_timeout, Some(&share)) => result,
+        }
+    }
+
+    async fn read_frames(
+        &mut self,
+        limit: BodyLimit,
+        idle_timeout: Duration,
+        share: Option<&ShareCharge>,
+    ) -> Result<BytesMut, ApiError> {
         let BodyLimit { name, max_bytes, error_code } = limit;
         let declared_bytes = self.body.size_hint().lower();
         if declared_bytes > max_bytes as u64 {
             let message = format!("{name} has {declared_bytes} bytes, the limit is {max_bytes}");
             return Err(error_code.with_message(message));
         }
-        let share = self.share.take();
-        let charge_share = |byte_count| match &share {
-            Some(share) => share
-                .try_charge_bytes(byte_count)
-                .map(Some)
-                .ok_or_else(|| create_overload_error(share)),
-            None => Ok(None),
-        };
-        let mut share_charge = charge_share(declared_bytes as usize)?;
+        let charge_share = |byte_count| share.map_or(Ok(()), |share| share.set_length(byte_count));
+        charge_share(declared_bytes as usize)?;
         self.is_being_read.store(true, Relaxed);
         let charge = self.charge.insert(self.account.charge_bytes(declared_bytes as usize).await);
         self.is_client_sending = false;
@@ -124,8 +133,7 @@ impl RequestBody {
                 return Err(error_code.with_message(message));
             }
             if buffer.len() + chunk.len() > declared_bytes as usize {
-                drop(share_charge);
-                share_charge = charge_share(buffer.len() + chunk.len())
+                charge_share(buffer.len() + chunk.len())
                     .inspect_err(|_| self.is_client_sending = true)?;
             }
             charge.grow_to(buffer.len() + chunk.len()).await;

@@ -3,15 +3,19 @@
 //! The runtime's thread also votes and answers pings, and its blocking threads commit the store's writes,
 //! so neither may wait for a reader's conversion. The threads here start on demand, and end when idle.
 
-use std::sync::LazyLock;
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    thread,
+};
 
 use dorado_node::{Record, ScanEvent, ScanSummary};
 use futures::{Stream, StreamExt, stream};
 use tokio::{
-    runtime::{Builder, Runtime},
-    sync::{Semaphore, SemaphorePermit},
+    sync::{Semaphore, SemaphorePermit, oneshot},
     task::coop::consume_budget,
 };
+
+use crate::thread_pool::ThreadPool;
 
 /// A table occupies one thread for up to seconds, and the others take the short jobs in turn.
 const THREAD_COUNT: usize = 3;
@@ -20,11 +24,8 @@ const MAX_INLINE_BYTES: usize = 2 << 10;
 /// The input of one job. The output is up to six times as long.
 pub const JOB_BYTES: usize = 256 << 10;
 
-static POOL: LazyLock<Runtime> = LazyLock::new(|| {
-    let mut builder = Builder::new_current_thread();
-    builder.max_blocking_threads(THREAD_COUNT).thread_name("conversion");
-    builder.build().expect("a runtime without drivers needs no resource")
-});
+static POOL: ThreadPool =
+    ThreadPool::new(THREAD_COUNT, || thread::Builder::new().name("conversion".into()));
 static TABLE_PERMITS: Semaphore = Semaphore::const_new(1);
 
 /// Runs `job`, whose time is proportional to `input_bytes`. It continues if this future is dropped, so
@@ -37,7 +38,9 @@ pub async fn run_conversion<T: Send + 'static>(
         consume_budget().await;
         return job();
     }
-    POOL.spawn_blocking(job).await.expect("a conversion does not panic")
+    let (sender, receiver) = oneshot::channel();
+    POOL.submit_job(Box::new(move || drop(sender.send(catch_unwind(AssertUnwindSafe(job))))));
+    receiver.await.expect("the pool runs every job").expect("a conversion does not panic")
 }
 
 /// Waits until no other table is being encoded. That bounds the threads and the working memory of tables.

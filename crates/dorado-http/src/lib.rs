@@ -2,10 +2,12 @@
 //!
 //! Every route and both fallbacks are built by `Api::create_handler`, so no request reaches a
 //! handler without the bearer token, and none escapes the metrics. Only the dashboard's static
-//! files and `public_routes` are served without either.
+//! files and `public_routes` are served without either. A connection beyond the limit is refused
+//! whatever its token.
 
 mod authentication;
 mod body;
+mod body_shares;
 mod console_request;
 mod conversion;
 mod dashboard;
@@ -22,6 +24,7 @@ mod route_class;
 mod router;
 mod routes;
 mod server;
+mod thread_pool;
 mod tls;
 mod uploads;
 mod uri;
@@ -91,9 +94,13 @@ pub async fn serve_api(
     let metrics = Arc::new(RequestMetrics::new());
     let budgets = Budgets::new(limits);
     let api = Arc::new(Api { authenticator, metrics, budgets, upload_statistics });
-    let refuse = api.create_handler(RouteClass::Unknown, None, move |_, _| {
-        std::future::ready(refuse_connection(limits.compute_connection_limits().0))
-    });
+    let (metrics, has_tls) = (api.metrics.clone(), certificate.is_some());
+    // It checks no token, because `/health` and the dashboard's files are requested without one.
+    let refuse = async move || {
+        let timer = metrics.start_timer(RouteClass::Unknown.get_rules().metric_label);
+        let error = create_connection_error(limits.compute_connection_limits(has_tls).0);
+        track_response(error.into_response(), timer, None, async {})
+    };
     let refusal_router = Router::new().fallback(refuse);
     let [router, refusal_router] = [api.create_router().merge(health_router), refusal_router]
         .map(|router| public_routes::allow_origins(router, &origins));
@@ -263,11 +270,11 @@ fn handle_metrics(
     Ok(([(header::CONTENT_TYPE, metrics::MEDIA_TYPE)], text).into_response())
 }
 
-fn refuse_connection(max_connection_count: usize) -> ApiResult {
-    Err(ErrorCode::Overloaded.with_message(format!(
+fn create_connection_error(max_connection_count: usize) -> error::ApiError {
+    ErrorCode::Overloaded.with_message(format!(
         "this peer is at its limit of {max_connection_count} connections; nothing was written, \
          retry later"
-    )))
+    ))
 }
 
 async fn handle_wrong_method(_node: Node, request: ApiRequest) -> ApiResult {

@@ -3,7 +3,7 @@
 use axum::http::{HeaderMap, HeaderName, HeaderValue, header};
 use dorado_client::Precondition;
 use dorado_core::{Version, WriteId};
-use dorado_node::Condition;
+use dorado_node::{Condition, RequestError};
 
 use crate::error::{ApiError, ErrorCode};
 
@@ -29,6 +29,24 @@ pub fn parse_condition_headers(headers: &HeaderMap) -> Result<Condition, ApiErro
         _ => Err("a write cannot have both If-Match and If-None-Match"),
     };
     condition.map_err(|message| ErrorCode::InvalidHeader.with_message(message))
+}
+
+/// Returns false if the client of a get with `headers` already has the value with `version`.
+/// Fails if it expects another one.
+pub fn check_read_conditions(headers: &HeaderMap, version: Version) -> Result<bool, ApiError> {
+    let lists_version = |name, allows_weak_tag: bool| {
+        let lists = headers.get_all(name).iter().map(HeaderValue::as_bytes);
+        let mut tags =
+            lists.flat_map(|list| list.split(|byte| *byte == b',')).map(<[u8]>::trim_ascii);
+        tags.any(|tag| {
+            let strong_tag = tag.strip_prefix(b"W/").filter(|_| allows_weak_tag).unwrap_or(tag);
+            tag == b"*" || parse_entity_tag(strong_tag) == Some(Condition::HasVersion(version))
+        })
+    };
+    if headers.contains_key(header::IF_MATCH) && !lists_version(header::IF_MATCH, false) {
+        return Err(RequestError::ConditionFailed { current: Some(version) }.into());
+    }
+    Ok(!lists_version(header::IF_NONE_MATCH, true))
 }
 
 /// Returns the condition of a write of a batch that has these fields.

@@ -2,18 +2,14 @@
 //!
 //! The budgets are separate, so slow readers cannot block writes, and no client blocks an operator.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use dorado_net::Scope;
 use dorado_node::{MemoryAccount, MemoryBudget};
-use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::{
+    body_shares::{BodyShares, ShareCharge},
     error::{ApiError, ErrorCode},
     route_class::{Budget, Roles},
     server::ServerLimits,
@@ -31,9 +27,7 @@ pub struct Budgets {
     reads: Arc<MemoryBudget>,
     surveys: Arc<MemoryBudget>,
     admin: Arc<MemoryBudget>,
-    /// The bodies that are still arriving, by station, and under `None` those of all readers.
-    shares: Mutex<BTreeMap<Option<String>, Weak<MemoryBudget>>>,
-    share_bytes: usize,
+    shares: Arc<BodyShares>,
 }
 
 /// How one request is charged.
@@ -49,28 +43,17 @@ impl Budgets {
             reads: MemoryBudget::new(limits.max_read_bytes, limits.max_request_bytes),
             surveys: MemoryBudget::new(OPERATOR_BUDGET_BYTES, 2 * OPERATOR_BUDGET_BYTES),
             admin: MemoryBudget::new(OPERATOR_BUDGET_BYTES, 2 * OPERATOR_BUDGET_BYTES),
-            shares: Mutex::default(),
-            share_bytes: limits.max_buffered_bytes / 2,
+            shares: BodyShares::new(limits.max_buffered_bytes),
         }
     }
 
-    /// Returns an account in the share of `scope`, which its unfinished bodies count toward too. A client
-    /// can stall a body for an hour, so without a share one credential could fill a whole budget.
-    pub fn assign_share(&self, scope: &Scope) -> Option<Arc<MemoryAccount>> {
-        let station = match scope {
-            Scope::Operator => return None,
-            Scope::Station(station) => Some(station.clone()),
-            Scope::Reader => None,
-        };
-        let mut shares = self.shares.lock();
-        let share = shares.get(&station).and_then(Weak::upgrade).unwrap_or_else(|| {
-            // The longest body fits if it is the only one.
-            let share = MemoryBudget::new(self.share_bytes, self.share_bytes / 2);
-            shares.retain(|_, share| share.strong_count() > 0);
-            shares.insert(station, Arc::downgrade(&share));
-            share
-        });
-        Some(share.create_account())
+    /// Returns a charge in the share of `scope`, which its unfinished bodies count toward too.
+    pub fn assign_share(&self, scope: &Scope) -> Option<ShareCharge> {
+        match scope {
+            Scope::Operator => None,
+            Scope::Station(station) => Some(self.shares.create_charge(Some(station.clone()))),
+            Scope::Reader => Some(self.shares.create_charge(None)),
+        }
     }
 
     /// Returns an account in the `budget` of a route, if a token with `roles` may use that one.

@@ -50,6 +50,10 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_REFUSAL_TIMEOUT: Duration = Duration::from_millis(250);
 /// Time without input after which a closing connection is no longer drained, unless a body may follow.
 const DRAIN_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The buffers and the task of a plain connection. It has 11 KiB when idle, and 21 KiB in a request.
+const CONNECTION_BYTES: usize = 30 << 10;
+/// The same with the buffers of TLS.
+const TLS_CONNECTION_BYTES: usize = 2 * CONNECTION_BYTES;
 /// The rest is for the upload listener.
 pub const API_DESCRIPTOR_PERCENTAGE: usize = 75;
 
@@ -58,6 +62,8 @@ pub const API_DESCRIPTOR_PERCENTAGE: usize = 75;
 pub struct ServerLimits {
     /// Open connections. A request on a further one gets 503.
     pub max_connection_count: usize,
+    /// Bytes of the buffers and tasks of all connections. It may lower the limit on connections.
+    pub max_connection_bytes: usize,
     /// Bytes of the bodies of all unfinished requests. A further body gets 503.
     pub max_buffered_bytes: usize,
     /// Bytes that all reads hold until their responses are sent. A further read gets 503.
@@ -95,6 +101,7 @@ impl ServerLimits {
     pub fn for_memory_limit(memory_limit_bytes: usize) -> ServerLimits {
         ServerLimits {
             max_connection_count: 4096,
+            max_connection_bytes: memory_limit_bytes / 2,
             max_buffered_bytes: memory_limit_bytes / 4,
             max_read_bytes: memory_limit_bytes / 8 * 3,
             max_request_bytes: memory_limit_bytes / 32 * 5,
@@ -112,12 +119,14 @@ impl ServerLimits {
 impl ServerLimits {
     /// Returns how many connections may be served, and how many may be open. The process's limit on
     /// file descriptors can change while it runs.
-    pub(crate) fn compute_connection_limits(&self) -> (usize, usize) {
+    pub(crate) fn compute_connection_limits(&self, has_tls: bool) -> (usize, usize) {
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 24) as usize;
         let free_count = limit.saturating_sub(self.reserved_descriptor_count).max(limit / 4);
         let socket_count = (free_count * self.descriptor_percentage).div_ceil(100);
         let refusal_count = MAX_REFUSAL_COUNT.min(socket_count / 3);
-        let served_count = self.max_connection_count.min(socket_count - refusal_count);
+        let connection_bytes = if has_tls { TLS_CONNECTION_BYTES } else { CONNECTION_BYTES };
+        let served_count = (self.max_connection_count.min(socket_count - refusal_count))
+            .min(self.max_connection_bytes / connection_bytes);
         (served_count, served_count + refusal_count)
     }
 }
@@ -148,7 +157,8 @@ pub async fn serve_connections(
     let service_permits = Arc::new(Semaphore::new(limits.max_connection_count));
     let (mut connections, is_full) = (JoinSet::new(), watch::Sender::new(false));
     loop {
-        let (max_served_count, max_open_count) = limits.compute_connection_limits();
+        let (max_served_count, max_open_count) =
+            limits.compute_connection_limits(certificate.is_some());
         let has_room = connections.len() < max_open_count;
         is_full.send_replace(!has_room);
         let (mut stream, address) = tokio::select! {

@@ -29,6 +29,8 @@ const HANDSHAKE_RECORD_TYPE: u8 = 22;
 /// The limit on a client's part of a handshake, which takes about 2 KB with a post-quantum key. rustls would
 /// buffer 64 KB for each connection.
 const MAX_HANDSHAKE_BYTES: u64 = 8 << 10;
+/// One record. rustls would buffer 64 KB for each client that does not read.
+const MAX_UNSENT_BYTES: usize = 16 << 10;
 const PLAIN_REFUSAL_BODY: &str =
     r#"{"error":{"code":"forbidden","message":"this peer requires TLS: use https://"}}"#;
 
@@ -80,6 +82,7 @@ impl TlsCertificate {
             let mut session =
                 acceptor.accept(join(reader.take(MAX_HANDSHAKE_BYTES), writer)).await?;
             session.get_mut().0.reader_mut().set_limit(u64::MAX);
+            session.get_mut().1.set_buffer_limit(Some(MAX_UNSENT_BYTES));
             return Ok(Some(session));
         } else if is_same_machine(stream.peer_addr()?, stream.local_addr()?) {
             return Ok(None);

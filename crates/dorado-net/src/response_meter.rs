@@ -12,8 +12,8 @@ use futures::task::AtomicWaker;
 #[derive(Debug, Default)]
 pub struct ResponseMeter {
     max_bytes: usize,
-    chunk_bytes: AtomicUsize,
-    /// A compressed response is longer than its chunks.
+    buffer_bytes: AtomicUsize,
+    /// A compressed response is longer than its buffer.
     message_bytes: AtomicUsize,
     waker: AtomicWaker,
 }
@@ -24,12 +24,12 @@ impl ResponseMeter {
         ResponseMeter { max_bytes, ..ResponseMeter::default() }
     }
 
-    /// Counts a chunk of an unfinished response.
-    pub fn record_chunk(&self, byte_count: usize) {
-        self.add_bytes(&self.chunk_bytes, byte_count);
+    /// Counts the whole buffer of a response whose first chunk has arrived.
+    pub fn record_buffer(&self, byte_count: usize) {
+        self.add_bytes(&self.buffer_bytes, byte_count);
     }
 
-    /// Counts a whole response, whether or not its chunks were counted.
+    /// Counts a whole response, whether or not its buffer was counted.
     pub fn record_message(&self, byte_count: usize) {
         self.add_bytes(&self.message_bytes, byte_count);
     }
@@ -40,11 +40,11 @@ impl ResponseMeter {
         }
     }
 
-    /// Completes once the chunks or the whole responses exceed the limit.
+    /// Completes once the buffers or the whole responses exceed the limit.
     pub async fn wait_for_excess(&self) {
         poll_fn(|context| {
             self.waker.register(context.waker());
-            match self.chunk_bytes.load(Relaxed).max(self.message_bytes.load(Relaxed)) {
+            match self.buffer_bytes.load(Relaxed).max(self.message_bytes.load(Relaxed)) {
                 byte_count if byte_count > self.max_bytes => Poll::Ready(()),
                 _ => Poll::Pending,
             }

@@ -200,9 +200,24 @@ impl MemoryCharge {
     /// Raises this charge to `total_bytes` once the budget has room.
     pub async fn grow_to(&mut self, total_bytes: usize) {
         if total_bytes > self.usage.charged_bytes {
-            let mut added = self.account.charge_bytes(total_bytes - self.usage.charged_bytes).await;
-            self.usage.charged_bytes += std::mem::take(&mut added.usage.charged_bytes);
+            let added = self.account.charge_bytes(total_bytes - self.usage.charged_bytes).await;
+            self.merge_charge(added);
         }
+    }
+
+    /// Raises this charge to `total_bytes`. Returns false if the budget has no room now.
+    pub fn try_grow_to(&mut self, total_bytes: usize) -> bool {
+        let added_bytes = total_bytes.saturating_sub(self.usage.charged_bytes);
+        added_bytes == 0
+            || self
+                .account
+                .try_charge_bytes(added_bytes)
+                .map(|added| self.merge_charge(added))
+                .is_some()
+    }
+
+    fn merge_charge(&mut self, mut added: MemoryCharge) {
+        self.usage.charged_bytes += std::mem::take(&mut added.usage.charged_bytes);
     }
 
     /// Lowers this charge to `total_bytes`.

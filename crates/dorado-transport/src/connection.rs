@@ -84,6 +84,7 @@ struct OutgoingCall {
     remaining_report_count: usize,
     /// One of the two conditions for a `Cancel` holds, or that of a foreground call is queued.
     has_cancel_condition: bool,
+    has_response_started: bool,
     /// When the last chunk of its request left the outbox.
     sent_at: Option<Instant>,
     /// The bytes of [`Progress::with_reserved_bytes`] that have not arrived.
@@ -309,6 +310,7 @@ impl Connection {
                 progress: progress.clone(),
                 remaining_report_count,
                 has_cancel_condition: false,
+                has_response_started: false,
                 sent_at: None,
                 reserved_bytes,
             },
@@ -353,6 +355,11 @@ impl Connection {
         unlock_and_wake(state);
     }
 
+    /// Returns true if the caller of `call_id` no longer waits for its response.
+    pub fn is_abandoned(&self, call_id: u32) -> bool {
+        self.state.lock().calls.get(&call_id).is_none_or(|call| call.sender.is_closed())
+    }
+
     /// Applies a frame of a response, a refusal or an abort to its call.
     pub fn handle_answer(&self, Frame { header, message }: Frame) -> Result<(), ConnectionError> {
         let to_error =
@@ -367,11 +374,16 @@ impl Connection {
             let call = state.calls.get_mut(&header.call_id).ok_or_else(to_error)?;
             let arrived_bytes = call.reserved_bytes.min(header.chunk_bytes.into());
             call.reserved_bytes -= arrived_bytes;
+            let is_first_chunk = !std::mem::replace(&mut call.has_response_started, true);
             state.reserved_bytes -= arrived_bytes;
             let call = &state.calls[&header.call_id];
             call.progress.iter().for_each(|progress| progress.enter_phase(WaitPhase::Transfer));
-            if let Some(meter) = call.progress.as_ref().and_then(Progress::get_meter) {
-                meter.record_chunk(header.chunk_bytes.into());
+            if is_first_chunk
+                && let Some(meter) = call.progress.as_ref().and_then(Progress::get_meter)
+            {
+                meter.record_buffer(
+                    usize::from(header.chunk_bytes) + header.remaining_bytes as usize,
+                );
             }
             // Calls that are queued behind a moving response are not stalled. Much older ones do not
             // count, or a call that the peer never answers would advance for ever.

@@ -271,6 +271,15 @@ impl Decoder {
         request.into_iter().for_each(|request| request.payload = None);
     }
 
+    /// Does the same for each incomplete response for whose call id `is_abandoned` is true.
+    pub(crate) fn discard_responses(&mut self, is_abandoned: impl Fn(u32) -> bool) {
+        for (&(kind, call_id), message) in &mut self.partial_messages {
+            if kind == FrameKind::Response {
+                message.payload.take_if(|_| is_abandoned(call_id));
+            }
+        }
+    }
+
     /// Returns true if the input so far ends inside a frame or a message.
     pub fn has_partial_input(&self) -> bool {
         self.header_length > 0 || self.current_frame.is_some() || !self.partial_messages.is_empty()

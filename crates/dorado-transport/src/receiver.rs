@@ -114,7 +114,9 @@ impl Receiver {
             }
             FrameKind::Withdrawal => drop(self.partial_requests.remove(&header.call_id)),
             FrameKind::Response | FrameKind::Refusal | FrameKind::Abort => {
-                self.connection.handle_answer(frame)?
+                self.connection.handle_answer(frame)?;
+                // A buffer has the whole length of its response, and the `Abort` may come much later.
+                self.decoder.discard_responses(|call_id| self.connection.is_abandoned(call_id));
             }
             FrameKind::Credit => self.connection.add_credit(header.class, header.call_id),
             FrameKind::Backlog => self.credit_issuer.record_backlog(header.call_id),

@@ -110,10 +110,9 @@ pub async fn handle_batch(node: Node, mut request: ApiRequest) -> ApiResult {
     let charge = charge_keys(&request, writes.iter().map(|request| &request.write.key))?;
     let keys: Vec<_> =
         writes.iter().map(|request| (request.write.key.to_string(), request.condition)).collect();
-    let outcomes = write_indexed_batch(&node, writes, request.timeout).await;
-    if let Some(Err(error @ RequestError::Overloaded(_))) = outcomes.first() {
-        return Err(error.clone().into());
-    }
+    let timeout = request.timeout;
+    let write_batch = |writes: Vec<WriteRequest>| node.write_batch(writes, timeout);
+    let outcomes = write_indexed_batch(writes, write_batch).await?;
     let results = keys.into_iter().zip(outcomes).map(|((key, condition), outcome)| match outcome {
         Ok(receipt) => BatchResult::Acknowledged {
             key,

@@ -2,7 +2,7 @@
 
 use axum::{
     Json,
-    http::header,
+    http::{StatusCode, header},
     response::{IntoResponse, Response},
 };
 use dorado_client::{ErrorBody, Holder, Location, VERSION_HEADER, WriteReceipt};
@@ -14,7 +14,7 @@ use crate::{
     body::BodyLimit,
     error::ErrorCode,
     openapi::BinaryBody,
-    preconditions::{create_etag_header, parse_condition_headers},
+    preconditions::{check_read_conditions, create_etag_header, parse_condition_headers},
     request::{ApiRequest, ApiResult},
 };
 
@@ -78,14 +78,20 @@ pub fn encode_receipt(receipt: dorado_node::WriteReceipt) -> Response {
 /// Read a value
 #[utoipa::path(
     get, path = "/v1/kv/{key}", operation_id = "get_value",
-    params(("key" = String, Path, description = "UTF-8 text of 1 to 1,024 bytes")),
+    params(
+        ("key" = String, Path, description = "UTF-8 text of 1 to 1,024 bytes"),
+        ("If-Match" = Option<String>, Header, nullable = false, description = "The `ETag`s of which the value must have one"),
+        ("If-None-Match" = Option<String>, Header, nullable = false, description = "The `ETag`s of the values that the client has"),
+    ),
     responses(
         (status = 200, description = "The value", content((inline(BinaryBody) = "application/octet-stream")),
             headers(
                 ("Dorado-Version" = String, description = "The version of the value"),
                 ("ETag" = String, description = "The version of the value, in quotes"),
             )),
+        (status = 304, description = "The value has an `ETag` of `If-None-Match`"),
         (status = 404, description = "The key has no acknowledged value", body = ErrorBody),
+        (status = 412, description = "The value has no `ETag` of `If-Match`", body = ErrorBody),
     ),
 )]
 pub async fn handle_get(node: Node, request: ApiRequest) -> ApiResult {
@@ -97,6 +103,9 @@ pub async fn handle_get(node: Node, request: ApiRequest) -> ApiResult {
     // Values are users' data, which a browser must not interpret as a page.
     let no_sniff_header = [(header::X_CONTENT_TYPE_OPTIONS, "nosniff")];
     let etag_header = create_etag_header(record.version);
+    if !check_read_conditions(&request.head.headers, record.version)? {
+        return Ok((StatusCode::NOT_MODIFIED, version_header, etag_header).into_response());
+    }
     Ok((version_header, etag_header, no_sniff_header, record.value).into_response())
 }
 

@@ -61,6 +61,7 @@ const CLIENT_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_CONNECTION_COUNT: usize = 512;
 const LIMITS: ServerLimits = ServerLimits {
     max_connection_count: MAX_CONNECTION_COUNT,
+    max_connection_bytes: usize::MAX,
     max_buffered_bytes: MAX_CONNECTION_COUNT * MAX_FORM_BYTES,
     max_request_bytes: usize::MAX,
     max_read_bytes: 0,

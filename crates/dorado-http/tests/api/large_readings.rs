@@ -148,6 +148,38 @@ async fn statistics_that_exceed_the_memory_budget_are_streamed() {
     assert!(rows.is_sorted_by(|left, right| left["time"].as_str() < right["time"].as_str()));
 }
 
+/// A table that waited for room for the largest one would block all others, which hold that room.
+#[tokio::test]
+async fn table_counts_for_its_own_length() {
+    let cluster = start_with_ordinary_station().await;
+    let limits = dorado_http::ServerLimits { max_read_bytes: 8 << 20, ..Default::default() };
+    let client = &cluster.peers[0].serve_with_limits(limits).await;
+    check_tables(client, "station=z").await;
+
+    // The rows have 100 KB, and their null cells 16 MB.
+    write_readings(client, "a", 1, vec![encode_fields(0..2000)]).await;
+    write_readings(client, "b", 1, vec![encode_fields(0..1); 1000]).await;
+    let request_line = format!("{TARGET}&station=a&station=b&format=arrow");
+    send_request(client, &request_line, "").await.assert_error(503, "overloaded", "bytes");
+    assert_eq!(send_request(&cluster.get_client(0), &request_line, "").await.status, 200);
+}
+
+/// The budget has no room for a read ahead, nor for the value of the station `b`.
+#[tokio::test]
+async fn later_station_without_memory_is_missing() {
+    let cluster = start_with_ordinary_station().await;
+    write_readings(&cluster.get_client(0), "a", 1, vec![encode_fields(0..1)]).await;
+    write_readings(&cluster.get_client(0), "b", 1, vec!["x".repeat(9 << 20)]).await;
+    let limits = dorado_http::ServerLimits { max_read_bytes: 8 << 20, ..Default::default() };
+    let client = &cluster.peers[0].serve_with_limits(limits).await;
+    let request_line = "GET /v1/readings?timeout_ms=10000&station=a&station=b&station=z";
+    let body = send_request(client, request_line, "").await.parse_json();
+    assert_eq!((&body["complete"], &body["count"]), (&json!(false), &json!(2)), "{body}");
+    let [gap] = &body["missing"].as_array().unwrap()[..] else { panic!("{body}") };
+    assert!(gap["start"].as_str().unwrap().starts_with("b/"), "{gap}");
+    assert!(gap["reason"].as_str().unwrap().contains("overloaded"), "{gap}");
+}
+
 /// The API's runtime has one blocking thread, and it is occupied.
 #[test]
 fn table_needs_no_blocking_thread_of_the_store() {

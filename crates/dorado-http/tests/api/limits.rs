@@ -39,11 +39,29 @@ async fn connection_beyond_the_limit_is_refused_until_another_closes() {
     let (mut first, second) = (Connection::open(&client).await, Connection::open(&client).await);
     let response = send_request(&client, "GET /v1/status", "").await;
     response.assert_error(503, "overloaded", "limit of 2 connections");
+    for path in ["/health", dorado_http::DASHBOARD_PATH] {
+        let mut anonymous = Connection::open(&client).await;
+        anonymous.send_bytes(format!("GET {path} HTTP/1.1\r\n\r\n")).await;
+        anonymous.read_response().await.assert_error(503, "overloaded", "connections");
+    }
     first.send_head("GET /v1/status", &[]).await;
     assert_eq!(first.read_response().await.status, 200);
 
     drop(second);
     wait_until("a connection is served", async || client.get_status().await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn connections_count_toward_the_memory_limit() {
+    let cluster = Cluster::start_uninitialized(1).await;
+    let limits = ServerLimits::for_memory_limit(1_000_000);
+    let client = cluster.peers[0].serve_with_limits(limits).await;
+    let mut connections = Vec::new();
+    for _ in 0..16 {
+        connections.push(Connection::open(&client).await);
+    }
+    let response = send_request(&client, "GET /v1/status", "").await;
+    response.assert_error(503, "overloaded", "limit of 16 connections");
 }
 
 #[tokio::test]

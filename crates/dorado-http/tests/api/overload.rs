@@ -205,7 +205,7 @@ async fn only_an_operator_uses_the_budget_of_surveys() {
 }
 
 /// Checks that a station can write and read while each of `scopes` stalls as many bodies as it can.
-async fn check_stalled_bodies(scopes: &[Scope], route: &str) {
+async fn check_stalled_bodies(scopes: &[Scope], route: &str, value_bytes: usize) {
     let cluster = Cluster::start().await;
     let limits =
         ServerLimits { max_buffered_bytes: 1 << 20, max_read_bytes: 1 << 20, ..Default::default() };
@@ -224,19 +224,32 @@ async fn check_stalled_bodies(scopes: &[Scope], route: &str) {
             connections.push(connection);
         }
     }
-    client.put("b/key", "value").await.unwrap();
-    assert_eq!(client.get("b/key").await.unwrap().unwrap().value, "value");
+    client.put("b/key", vec![1; value_bytes]).await.unwrap();
+    assert_eq!(client.get("b/key").await.unwrap().unwrap().value, vec![1; value_bytes]);
 }
 
 #[tokio::test]
 async fn stalled_bodies_of_one_credential_leave_room_for_others() {
-    check_stalled_bodies(&[Scope::Station("a".into())], "batch").await;
-    check_stalled_bodies(&[Scope::Reader], "bases").await;
+    check_stalled_bodies(&[Scope::Station("a".into())], "batch", 5).await;
+    check_stalled_bodies(&[Scope::Reader], "bases", 5).await;
 }
 
-/// A known issue: each station's share is half of the budget.
+#[tokio::test]
+async fn stalled_bodies_of_two_stations_leave_room_for_others() {
+    check_stalled_bodies(&["a", "c"].map(|station| Scope::Station(station.into())), "batch", 5)
+        .await;
+}
+
+#[tokio::test]
+async fn stalled_bodies_of_many_stations_leave_room_for_others() {
+    let scopes = Vec::from_iter((0..20).map(|index| Scope::Station(index.to_string())));
+    check_stalled_bodies(&scopes, "batch", 5).await;
+}
+
+/// A known issue: a large request starts only within two thirds of the budget.
 #[tokio::test]
 #[should_panic(expected = "overloaded")]
-async fn stalled_bodies_of_two_stations_leave_room_for_others() {
-    check_stalled_bodies(&["a", "c"].map(|station| Scope::Station(station.into())), "batch").await;
+async fn stalled_bodies_of_two_stations_leave_room_for_a_large_write() {
+    let scopes = ["a", "c"].map(|station| Scope::Station(station.into()));
+    check_stalled_bodies(&scopes, "batch", 300_000).await;
 }

@@ -57,6 +57,36 @@ async fn write_takes_effect_only_if_its_header_matches() {
 }
 
 #[tokio::test]
+async fn get_returns_a_value_only_if_its_headers_match() {
+    let cluster = Cluster::start().await;
+    let client = cluster.get_client(0);
+    let tag = format!("\"{}\"", client.put("a", "value").await.unwrap().version);
+    for (headers, expected_status) in [
+        (&["If-Match: @"][..], 200),
+        (&["If-Match: *"], 200),
+        (&["If-Match: \"other\", @"], 200),
+        (&["If-Match: \"other\"", "If-Match: @"], 200),
+        (&["If-Match: \"other\""], 412),
+        (&["If-Match: W/@"], 412),
+        (&["If-None-Match: \"other\""], 200),
+        (&["If-None-Match: @"], 304),
+        (&["If-None-Match: *"], 304),
+        (&["If-None-Match: \"other\",W/@"], 304),
+        (&["If-Match: @", "If-None-Match: @"], 304),
+        (&["If-Match: \"other\"", "If-None-Match: @"], 412),
+    ] {
+        let headers = Vec::from_iter(headers.iter().map(|header| header.replace('@', &tag)));
+        let headers = Vec::from_iter(headers.iter().map(String::as_str));
+        let response = send_request_with_headers(&client, "GET /v1/kv/a", &headers, "").await;
+        assert_eq!(response.status, expected_status, "{headers:?}");
+        assert_eq!(response.headers["etag"], tag);
+        assert_eq!(response.body == b"value", expected_status == 200, "{headers:?}");
+        let response = send_request_with_headers(&client, "GET /v1/kv/b", &headers, "").await;
+        response.assert_error(404, "key_not_found", "has no value");
+    }
+}
+
+#[tokio::test]
 async fn unsupported_form_of_a_condition_is_refused() {
     let cluster = Cluster::start().await;
     let client = cluster.get_client(0);

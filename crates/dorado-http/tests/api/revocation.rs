@@ -1,11 +1,13 @@
 //! A revocation ends the requests that its credential has in progress.
 
+use dorado_client::SignedPolicy;
+use dorado_core::retention::RetentionPolicy;
 use dorado_http::ServerLimits;
 use dorado_net::{AccessCredential, CredentialLimits, Scope, Subject};
 
 use crate::{
     cluster::{Cluster, wait_until},
-    raw_http::Connection,
+    raw_http::{Connection, send_request},
 };
 
 fn sign_revocation(cluster: &Cluster, credential: &AccessCredential) -> bytes::Bytes {
@@ -100,4 +102,24 @@ async fn expiry_ends_a_request_in_progress() {
         }
     }
     panic!("no request started before its credential expired");
+}
+
+#[tokio::test]
+async fn batch_of_a_suspended_station_is_forbidden() {
+    let cluster = Cluster::start().await;
+    let client = cluster.get_client(0);
+    let mut policy = RetentionPolicy { serial: 1, ..Default::default() };
+    policy.station_limits.suspended_stations.insert("a".into());
+    let policy = dorado_core::packing::encode(&cluster.root_key.sign_policy(policy)).into();
+    let body = serde_json::to_string(&SignedPolicy { policy }).unwrap();
+    let response = send_request(&client, "POST /v1/admin/retention?timeout_ms=60000", body).await;
+    assert_eq!(response.status, 200);
+
+    let token = cluster.root_key.issue_credential(Scope::Station("a".into())).to_token();
+    let body = r#"{"key":"a/1","value":""}"#;
+    let mut connection = Connection::open(&client).await;
+    let length_header = format!("Content-Length: {}", body.len());
+    connection.send_head_with_token("POST /v1/batch", &token, &[&length_header]).await;
+    connection.send_bytes(body).await;
+    connection.read_response().await.assert_error(403, "forbidden", "suspended");
 }

@@ -50,6 +50,19 @@ async fn progress_and_counters_count_chunks() {
     }
 }
 
+/// The chunks before the last one have fewer bytes than the meter's limit.
+#[tokio::test]
+async fn meter_counts_the_whole_buffer_of_an_unfinished_response() {
+    let (client, server) = (TestPeer::start().await, TestPeer::start().await);
+    for (length, expected) in [(3 * CHUNK_BYTES, false), (3 * CHUNK_BYTES + 1, true)] {
+        let meter = Arc::new(ResponseMeter::new(3 * CHUNK_BYTES));
+        let progress = Progress::default().with_meter(meter.clone());
+        let request = create_payload(0, length);
+        client.call(server.destination, Foreground, request, Some(progress)).await.unwrap();
+        assert_eq!(futures::FutureExt::now_or_never(meter.wait_for_excess()).is_some(), expected);
+    }
+}
+
 #[tokio::test]
 async fn trace_has_a_connection_phase_for_a_dial_and_a_transfer_phase_for_a_long_response() {
     let client = TestPeer::start().await;

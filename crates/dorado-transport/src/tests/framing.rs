@@ -146,3 +146,22 @@ fn short_and_long_messages_of_one_class_alternate() {
     let call_ids: Vec<u32> = chunks.iter().map(|chunk| chunk.header.call_id).collect();
     assert_eq!(call_ids, [2, 0, 3, 4, 0, 1, 1]);
 }
+
+#[test]
+fn only_an_abandoned_response_loses_its_buffer() {
+    let messages = [(FrameKind::Response, 1), (FrameKind::Response, 2), (FrameKind::Request, 1)];
+    let mut decoder = Decoder::default();
+    let [_, lengths] = [1, 0].map(|remaining_bytes| {
+        let lengths = messages.map(|(kind, call_id)| {
+            let chunk_bytes = if remaining_bytes > 0 { CHUNK_BYTES as u16 } else { 1 };
+            let header = Header { kind, class: Foreground, chunk_bytes, call_id, remaining_bytes };
+            let input = [&header.encode()[..], &vec![7; chunk_bytes.into()]].concat();
+            let frame = decoder.decode_frame(&mut &input[..]).unwrap().unwrap();
+            frame.message.map(|message| message.len())
+        });
+        decoder.discard_responses(|call_id| call_id == 1);
+        lengths
+    });
+    assert_eq!(lengths, [0, CHUNK_BYTES + 1, CHUNK_BYTES + 1].map(Some));
+    assert!(!decoder.has_partial_input());
+}

@@ -3,7 +3,10 @@
 //! They need their columns before their first row, so the whole table is built in memory. An
 //! incomplete answer is then an error, and `Content-Length` reveals a transfer that was cut off.
 
-use std::{io::Write, sync::Arc};
+use std::{
+    io::{self, Write},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use dorado_node::{MemoryAccount, MemoryCharge, ScanEvent, ScanSummary, attach_guard};
@@ -16,6 +19,7 @@ use super::formats::split_record;
 use crate::{
     conversion::{acquire_table_permit, run_conversion},
     error::{ApiError, ErrorCode},
+    request_memory::create_overload_error,
     routes::scan::convert_summary,
 };
 
@@ -24,29 +28,56 @@ const MAX_TABLE_BYTES: usize = 32 << 20;
 
 type Row = (String, Bytes);
 
+/// A table, which takes over the charge of its rows.
+struct ChargedOutput {
+    bytes: Vec<u8>,
+    charge: MemoryCharge,
+    has_lacked_memory: bool,
+}
+
+impl Write for ChargedOutput {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if !self.charge.try_grow_to(self.bytes.len() + bytes.len()) {
+            self.has_lacked_memory = true;
+            return Err(io::ErrorKind::OutOfMemory.into());
+        }
+        self.bytes.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// Returns the table of `rows`, which stays charged to `account` until it is dropped.
+///
+/// With the permit it never waits for memory, because the tables that wait for the permit may hold it all.
 pub async fn encode_table(
-    (rows, row_charge): (Vec<Row>, MemoryCharge),
+    (rows, charge): (Vec<Row>, MemoryCharge),
     account: &Arc<MemoryAccount>,
     format: ExportFormat,
     limits: RowLimits,
     is_compressed: bool,
 ) -> Result<Bytes, ApiError> {
-    let permit = acquire_table_permit().await;
-    let mut output_charge = account.charge_bytes(MAX_TABLE_BYTES).await;
+    let (permit, account) = (acquire_table_permit().await, account.clone());
     let export_rows = move || {
-        let _guards = (permit, row_charge);
-        let mut output = Vec::new();
-        if is_compressed {
+        let _permit = permit;
+        let mut output = ChargedOutput { bytes: Vec::new(), charge, has_lacked_memory: false };
+        let is_written = if is_compressed {
             let mut encoder = GzEncoder::new(&mut output, Compression::fast());
-            write_rows(rows, format, limits, &mut encoder)?;
-            encoder.finish().expect("writing to a Vec succeeds");
+            write_rows(rows, format, limits, &mut encoder) && encoder.finish().is_ok()
         } else {
-            write_rows(rows, format, limits, &mut output)?;
+            write_rows(rows, format, limits, &mut output)
+        };
+        let ChargedOutput { mut bytes, mut charge, has_lacked_memory } = output;
+        if has_lacked_memory {
+            return Err(create_overload_error(&account));
+        } else if !is_written {
+            return Err(create_size_error());
         }
-        output.shrink_to_fit();
-        output_charge.shrink_to(output.len());
-        Ok(attach_guard(output.into(), output_charge))
+        bytes.shrink_to_fit();
+        charge.shrink_to(bytes.len());
+        Ok(attach_guard(bytes.into(), charge))
     };
     run_conversion(MAX_TABLE_BYTES, export_rows).await
 }
@@ -101,20 +132,20 @@ fn check_summary(summary: ScanSummary, allows_losses: bool) -> Result<(), ApiErr
     )))
 }
 
+/// Returns false if the table exceeds its limit, or if `output` fails.
 fn write_rows(
     rows: Vec<Row>,
     format: ExportFormat,
     limits: RowLimits,
     output: &mut (dyn Write + Send),
-) -> Result<(), ApiError> {
+) -> bool {
     let resources = Resources::InMemory { max_bytes: MAX_TABLE_BYTES };
     let mut exporter = create_limited_exporter(format, limits, resources, output);
     (rows.into_iter().try_for_each(|(key, value)| exporter.add_record(key, value)))
         .and_then(|()| exporter.finish().map(drop))
-        .map_err(|_| create_size_error())
+        .is_ok()
 }
 
-/// An export into memory fails only for its size.
 fn create_size_error() -> ApiError {
     ErrorCode::InvalidParameter.with_message(format!(
         "a table in CSV, Arrow or Parquet has at most {MAX_TABLE_BYTES} bytes: select fewer readings, or \

@@ -135,7 +135,8 @@ impl Coordinator {
         let ScanRequest { direction, limit, keys_only, .. } = *request.scan;
         let read_page = |keys_only, progress| async move {
             let scan = &ScanRequest { keys_only, ..request.scan.clone() };
-            self.read_page(&PageRequest { scan, progress, ..*request }).await
+            // The box keeps about 50 KB out of each request that waits for a permit or for memory.
+            Box::pin(self.read_page(&PageRequest { scan, progress, ..*request })).await
         };
         let progress = &request.progress;
         work_permit.iter().for_each(|permit| permit.watch_progress(progress));
@@ -204,9 +205,9 @@ mod tests {
         };
         let mut reads = [start_read(), start_read(), start_read()];
         assert!(reads.iter_mut().all(|read| read.now_or_never().is_none()));
-        meters.lock()[0].record_chunk(LARGE_PAGE_BYTES + 1);
+        meters.lock()[0].record_buffer(LARGE_PAGE_BYTES + 1);
         meters.lock()[1].record_message(LARGE_PAGE_BYTES + 1);
-        meters.lock()[2].record_chunk(LARGE_PAGE_BYTES);
+        meters.lock()[2].record_buffer(LARGE_PAGE_BYTES);
         let is_cancelled = reads.each_mut().map(|read| matches!(read.now_or_never(), Some(None)));
         assert_eq!(is_cancelled, [false, true, false]);
         assert!(matches!(start_read().now_or_never(), Some(None)));

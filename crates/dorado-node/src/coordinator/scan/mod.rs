@@ -502,6 +502,8 @@ struct Deletions {
 
 /// Turns the pages of a scan into its events.
 struct Consumer {
+    /// True for the first scan of its client's request.
+    is_first_scan: bool,
     request: ScanRequest,
     pages: BoxStream<'static, RecordPage>,
     admission: Arc<ScanAdmission>,
@@ -540,10 +542,8 @@ impl Consumer {
         }
     }
 
-    /// Returns the first page of `remainder`. If that waits for memory for the whole timeout, the
-    /// scan ends, and all of `remainder` is missing.
-    async fn receive_further_page(&mut self, remainder: KeyInterval) -> Option<RecordPage> {
-        self.unconsumed.update_value(|unconsumed| *unconsumed = remainder.clone());
+    /// Does the same, but also fails if the request waits for memory for the whole timeout.
+    async fn receive_unless_overloaded(&mut self) -> Result<Option<RecordPage>, String> {
         let (account, runtime) = (self.account.clone(), self.runtime.clone());
         let timeout = self.request.timeout;
         let overload = async {
@@ -554,14 +554,24 @@ impl Consumer {
                 account.get_budget_bytes()
             ))
         };
-        let result =
-            select(pin!(self.receive_unless_refused()), pin!(overload)).await.factor_first().0;
+        select(pin!(self.receive_unless_refused()), pin!(overload)).await.factor_first().0
+    }
+
+    /// Returns the first page of `remainder`. Without memory for that, all of `remainder` is missing.
+    async fn receive_further_page(&mut self, remainder: KeyInterval) -> Option<RecordPage> {
+        self.unconsumed.update_value(|unconsumed| *unconsumed = remainder.clone());
+        let result = self.receive_unless_overloaded().await;
         result.unwrap_or_else(|reason| self.end_scan(remainder, reason))
     }
 
     /// Returns the first page. If the scan is refused, that is a failure of its whole interval.
     async fn receive_first_page(&mut self) -> Option<RecordPage> {
-        self.receive_unless_refused().await.unwrap_or_else(|reason| {
+        let result = match self.is_first_scan {
+            // The response has not started, so the request's own admission timeout applies.
+            true => self.receive_unless_refused().await,
+            false => self.receive_unless_overloaded().await,
+        };
+        result.unwrap_or_else(|reason| {
             self.summary.is_refused = true;
             self.end_scan(self.request.interval.clone(), reason)
         })
@@ -626,7 +636,8 @@ impl Coordinator {
         account: Option<Arc<MemoryAccount>>,
         admission: Arc<ScanAdmission>,
     ) -> BoxStream<'static, ScanEvent> {
-        let (admission, priority) = match admission.claim_first_scan() {
+        let is_first_scan = admission.claim_first_scan();
+        let (admission, priority) = match is_first_scan {
             true => (admission, self.work_queues.choose_priority()),
             false => (Arc::default(), Priority::HIGHEST),
         };
@@ -668,6 +679,7 @@ impl Coordinator {
         });
         let pages = stream_messages(parts).flat_map(|(pages, _)| stream_messages(pages)).boxed();
         let consumer = Consumer {
+            is_first_scan,
             request,
             pages,
             admission,
