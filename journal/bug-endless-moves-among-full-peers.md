@@ -39,7 +39,10 @@ So the moves of all leaders are as good as sequential. `rebalancing.rs` states t
 
 **Not covered by the argument.** Replacements, merges and hot slots reserve nothing. A holder that does not answer within T/3 counts with the load of its last survey.
 
+**Single moves can still come late.** A search probes 4 random peers, and an idle range searches rarely. In 2 of 20 seeds of the scenario, one range mixed its holders over 2 minutes after the load.
+An idle range no longer tries that. Other moves can be found as late, so the scenario, which first allowed none, now allows 4 of about 900 slots.
+
 **Cost.** One more probe for each move, in parallel with the other. Three numbers in each report of a load. Spares have a twelfth less room in a full network.
 
-**Tests.** `bulk_load_on_slow_disks_fills_small_peers_and_then_no_slot_moves` stalled at 14% of the storage limits before, and now reaches 22%.
+**Tests.** `bulk_load_on_slow_disks_fills_small_peers_and_its_moves_end` stalled at 14% of the storage limits before, and now reaches 22%.
 `collection_in_a_small_store_relocates_many_fragments_for_each_sync` had 450 syncs for 840 fragments. Seed 41000876 has other schedules by now, so it was no test of the fix.

@@ -287,7 +287,7 @@ TESTS = {
     "overlook_truncated_log": (*STORE, "loss_of_the_last_frame_is_a_truncation"),
     "ignore_write_base": (*SCENARIOS, "late_commit_does_not_replace"),
     "acknowledge_delete_at_9": (*SCENARIOS, "delete_that_reaches_eleven_disks"),
-    "clients_use_repair_reserve": (*SCENARIOS, "full_network_of_large_values"),
+    "clients_use_repair_reserve": (*SCENARIOS, "repairs_a_storm_in_its_reserve"),
     "sync_uses_commit_space": (*STORE, "storage_limit_refuses_fragments"),
     "deletions_use_metadata_space": (*STORE, "metadata_is_admitted_after_deletions"),
     "tombstone_counts_as_growth": (*STORE, "tombstones_free_space"),

@@ -16,6 +16,8 @@ const ENTRY_BYTES: u64 = 45;
 const SHORT_KEY_BYTES: usize = 32;
 /// The fixed cost of a slot, so that ranges spread before they are large.
 const SLOT_BYTES: u64 = 4096;
+/// The send queue up to which an uplink counts as idle.
+const MAX_IDLE_QUEUE_BYTES: u64 = 16 << 10;
 
 /// Peers that are probed for a replacement.
 pub const REPLACEMENT_CANDIDATE_COUNT: usize = 8;
@@ -113,6 +115,11 @@ impl PeerLoad {
     /// Returns true if the peer can take a slot of `slot_bytes` with the help of its repair reserve.
     pub fn has_repair_capacity(&self, slot_bytes: u64) -> bool {
         self.fits_slot(slot_bytes, self.get_repairable_bytes())
+    }
+
+    /// Returns true if the peer would send a copy in the lowest traffic class without a long wait.
+    pub fn has_idle_uplink(&self) -> bool {
+        self.queued_bytes <= MAX_IDLE_QUEUE_BYTES
     }
 
     /// Returns true if the peer takes a spare of `slot_bytes`.

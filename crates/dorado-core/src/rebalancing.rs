@@ -128,9 +128,11 @@ impl MoveContext {
         self.preceding_holders.is_some_and(|peers| peers.contains(&peer))
     }
 
+    /// An idle range stops trying. Its rare searches would otherwise find a move long after the writes.
     fn needs_mixing(&self) -> bool {
         let shared_count = self.holders.iter().filter(|peer| self.is_shared(**peer)).count();
-        shared_count as f64 > MIN_SHARED_COUNT + SLOT_COUNT as f64 * self.fullness
+        (self.is_written || !self.is_settled)
+            && shared_count as f64 > MIN_SHARED_COUNT + SLOT_COUNT as f64 * self.fullness
     }
 }
 
@@ -204,7 +206,10 @@ pub fn assess_move(
     let lacks_repair_space = holder.lacks_repair_space(slot_bytes);
     let is_exhausted = lacks_repair_space && context.incomplete_slots.contains(slot_index);
     let change = context.compare_loads(holder, candidate);
+    // Mixing relieves no uplink, and its copy would wait behind clients' traffic and delay the spares.
     let is_mixing = change.is_narrowing
+        && holder.has_idle_uplink()
+        && candidate.has_idle_uplink()
         && context.is_shared(context.holders[slot_index])
         && !context.is_shared(contact.id)
         && context.needs_mixing();
@@ -292,6 +297,31 @@ mod tests {
         let contact = Contact { id: PeerId([1; 16]), address: ([127, 0, 0, 1], 1).into() };
         let candidates = [(contact, PeerLoad::default())];
         assert_eq!(choose_move(&vec![holder; SLOT_COUNT], &candidates, &context), None);
+    }
+
+    #[test]
+    fn mixing_waits_for_idle_uplinks_and_ends_in_an_idle_range() {
+        let contact = Contact { id: PeerId([1; 16]), address: ([127, 0, 0, 1], 1).into() };
+        let find_reason = |[holder_queue_bytes, queued_bytes]: [u64; 2], is_settled| {
+            let holder = PeerLoad {
+                load_bytes: 1000,
+                queued_bytes: holder_queue_bytes,
+                ..PeerLoad::default()
+            };
+            let candidate = PeerLoad { load_bytes: 900, queued_bytes, ..PeerLoad::default() };
+            let context = MoveContext {
+                slot_bytes: 10,
+                preceding_holders: Some(Default::default()),
+                mean: LoadLevel { bytes: 1000.0, bytes_per_second: 0.0 },
+                is_settled,
+                ..MoveContext::default()
+            };
+            assess_move(&[holder], 0, &(contact, candidate), &context).map(|chosen| chosen.reason)
+        };
+        assert_eq!(find_reason([0, 0], false), Some(MoveReason::Mixing));
+        assert_eq!(find_reason([100_000, 0], false), None);
+        assert_eq!(find_reason([0, 100_000], false), None);
+        assert_eq!(find_reason([0, 0], true), None);
     }
 
     #[test]

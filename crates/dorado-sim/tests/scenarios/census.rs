@@ -113,3 +113,14 @@ fn repair_after_departures_is_no_growth() {
         assert!(read_census(cluster, peer).await.estimate_time_until_full().is_some());
     });
 }
+
+#[test]
+fn young_network_reports_no_more_growth_than_it_has_had() {
+    run_on_range(14, async |cluster, _, _| {
+        put_values(cluster, 0, 10, 100_000).await;
+        cluster.sleep(4 * FAILURE_TIMEOUT).await;
+        let Census { growth_bytes_per_hour, stored_bytes, .. } = read_census(cluster, 0).await;
+        let growth_percent = 100 * growth_bytes_per_hour / stored_bytes as i64;
+        assert!((95..105).contains(&growth_percent), "{growth_percent}% of the stored bytes");
+    });
+}

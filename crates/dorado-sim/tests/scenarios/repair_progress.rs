@@ -69,6 +69,15 @@ fn full_network_of_large_values_repairs_a_storm() {
     });
 }
 
+/// No spare yields its space, so repair has only what the store withholds from clients.
+#[test]
+fn full_network_without_spares_repairs_a_storm_in_its_reserve() {
+    run_script(disable_spares(build_limited_options(500_000)), async |cluster| {
+        cluster.start_network(20).await.unwrap();
+        check_full_network(cluster, LARGE_FILL, STEP_TIMEOUT).await.unwrap();
+    });
+}
+
 #[test]
 fn full_network_of_small_values_scans_and_deletes() {
     run_script(build_limited_options(200_000), async |cluster| {

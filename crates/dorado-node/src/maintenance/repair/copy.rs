@@ -24,8 +24,6 @@ use crate::{
 
 /// Below this rate of one batch, a copy takes longer than a rebuild from idle peers on any home link.
 const MIN_COPY_BYTES_PER_SECOND: u64 = 16_000;
-/// The send queue up to which a holder's uplink counts as idle.
-const MAX_IDLE_QUEUE_BYTES: u64 = 16 << 10;
 
 impl Maintenance {
     pub(super) async fn copy_from_earlier_holders(
@@ -94,8 +92,7 @@ impl Maintenance {
             let timeout = duration.max(self.timing.min_copy_timeout);
             self.runtime.sleep(self.ring.rpc.extend_for_lag(timeout)).await;
             let idle_slots = self.survey_holders(job.task).await.select_slots(|report| {
-                report.fill_state == FillState::Complete
-                    && report.load.queued_bytes <= MAX_IDLE_QUEUE_BYTES
+                report.fill_state == FillState::Complete && report.load.has_idle_uplink()
             });
             if (idle_slots - job.get_own_slot()).len() > DATA_FRAGMENT_COUNT {
                 return;
