@@ -30,3 +30,6 @@ that returns with the declaration between the check and the installation of the 
 ## Test
 
 `loss_evidence::installed_generation_is_not_cancelled_while_its_holders_do_not_answer`.
+
+Since offers, a declaration that returns during its cancellation forks nothing. The 9 holders that never received it do not start empty, so it acknowledges no write,
+and the cancellation then restores the range. `declaration_that_returns_during_its_cancellation_forks_no_range` shows that for three delays.

@@ -53,7 +53,7 @@ has lost a conflict must stay exportable, as it had to in d77054e3. CI lacks the
 
 ## What remains
 
-Two schedules still let an accepted value stay beside a merged delete. Neither loses a put, and each has a test that is expected to fail.
+Two schedules still let an accepted value stay beside a merged delete. Neither loses a put. Both were [fixed later](bug-accepted-value-outlasts-merged-delete.md).
 
 - The spares stop between the read and the write of the acceptance, so the other merge finds no archive that differs. The acceptance could first copy its entries to the range's holders. That was not built.
 - A superseded generation, in a partition, releases rows while a higher one merges. The two have no register in common.

@@ -17,7 +17,8 @@ The defect needs only a recent restart. The changes to handoffs and archives tha
 The search first fetches the routing table of each remembered address for which its own table has no record, and asks those peers too.
 A peer with a record for every remembered address sends nothing more. No message format changes.
 
-A peer that remembers no addresses, such as one with a new disk, still depends on the table of the peer through which it joined.
+A peer that remembers no addresses, such as one with a new disk, still depends on the table of the peer through which it joined. That gives no wrong answer and
+loses nothing: backups that a declaration misses are archived, and `accept-restore --force` merges them. `backups_that_a_declaration_has_missed_are_accepted_afterwards` shows that.
 
 ## Test
 

@@ -20,6 +20,9 @@ was rejected: a restarted peer has no records of dead peers, and an emptied peer
 Such holders need `--force`. A holder that shares its relay with no other holder of the range, or that has moved behind it
 since the last descriptor, still counts as stopped if no observer remembers the relay.
 
+That alone forks no range. If 6 holders answer, at most 8 run elsewhere, which can neither read nor decide an epoch. Otherwise the command requires the
+operator's assertion that its peer reaches every running peer, and a fork is [that of a forced declaration](indistinguishable-executions.md#stale-reads-after-a-declared-loss).
+
 ## Test
 
 `loss_evidence::holders_at_the_address_of_a_stopped_relay_count_as_silent`.

@@ -134,6 +134,16 @@ In A, P's value is the latest and none of its holders is lost, so premise 3 requ
 - *A generation that is ahead of the peers' clocks* when the groups meet does not show B. In A, Q's clocks may have been set back after its declaration.
 - *The highest time that each peer has saved* helps only if most of Q ran with right clocks after P's declaration. It would also make one fast clock permanent.
 
+A second reviewer (a model) objected that an error is always allowed, and proposed a 503 once the groups meet and find that neither declaration names the other.
+That was examined again, and not built:
+
+- *It does not remove the stale read.* P's holders serve from their restart until they hear of Q, as in [a partition](#stale-reads-after-a-declared-loss).
+- *An operator's command cannot end the 503 rightly.* It has the same inputs in A and B. If it keeps P's value, B's read is stale again. If it keeps neither, A has lost an
+  acknowledged write with all 14 holders running.
+- *A is a fixed bug.* It is [an older network directory](bug-generation-signed-twice.md) with right clocks. Its tester's reproduction counts unreadable writes as a failure, as does
+  `generation_of_a_later_time_outranks_one_that_no_running_peer_knew`. That test and the failing one give the peers the same two generations in opposite orders, so a rule
+  that refuses one refuses both. B needs the wrong clocks of the operator and of most peers in addition to all that A needs.
+
 The write of the lower generation is not lost: `write_in_a_generation_of_an_earlier_time_stays_exportable`.
 
 ## A replayed upload

@@ -18,7 +18,12 @@ impl Client {
     /// With `is_forced`, the requests that discard data count silent peers as lost. Otherwise their
     /// status is 503 if such peers could still have the data.
     pub fn with_force(self, is_forced: bool) -> Client {
-        Client { is_forced, ..self }
+        self.with_force_value(if is_forced { "true" } else { "false" })
+    }
+
+    /// Does the same with any value of the parameter `force`, such as `unknown-peers`.
+    pub fn with_force_value(self, force: &'static str) -> Client {
+        Client { force, ..self }
     }
 
     /// Sends a request that discards data, or proposes to.
@@ -29,7 +34,7 @@ impl Client {
         body: Bytes,
     ) -> Result<T, ClientError> {
         // A peer that does not know `force` discards data without evidence, and rejects the request.
-        let query = [query, &[("force", self.is_forced.to_string())]].concat();
+        let query = [query, &[("force", self.force.into())]].concat();
         self.fetch_json(self.build_request(Method::POST, path, &query), body).await
     }
 

@@ -83,6 +83,9 @@ pub struct ArchivedWritePage {
 pub struct ArchiveMergeReport {
     /// The values that were written to their ranges.
     pub merged_count: usize,
+    /// The keys outside an open loss whose outdated value was deleted, because too few archives have the newer one.
+    #[serde(default)]
+    pub retracted_count: usize,
     /// The writes that stay archived although their range has no open loss.
     pub remaining_count: usize,
     /// The `start` of the next request, or null once the interval is merged.

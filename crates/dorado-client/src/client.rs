@@ -30,7 +30,7 @@ pub struct Client {
     pub(crate) max_body_bytes: Arc<AtomicUsize>,
     pub(crate) authorization: Arc<str>,
     pub(crate) timeout: Duration,
-    pub(crate) is_forced: bool,
+    pub(crate) force: &'static str,
     pub(crate) is_backup: bool,
 }
 
@@ -48,7 +48,7 @@ impl Client {
             url: url.into(),
             max_body_bytes: Arc::new(usize::MAX.into()),
             authorization: format!("Bearer {}", api_token.as_ref()).into(),
-            is_forced: false,
+            force: "false",
             is_backup: false,
             timeout: DEFAULT_TIMEOUT,
         }

@@ -49,15 +49,9 @@ enum Rule {
     RewriteContestedKeys,
     ReplaceRetractionFirst,
     SearchAfterBase,
-}
-
-/// A schedule after which an accepted value may stay, although a newer write was merged. It loses no put.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Race {
-    /// The spares become unreachable between the read and the write of a merge.
-    HideSparesDuringMerge,
-    /// A superseded generation, in a partition, releases rows once a higher one has begun to merge.
-    ReleaseInSupersededGeneration,
+    ArchiveAcceptedEntries,
+    RequireHoldersOfLaterGenerations,
+    KeepRowsOfHigherGenerations,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -103,6 +97,8 @@ struct Archive {
     generation: u32,
     settled_counter: u64,
     closed_generation: Option<u32>,
+    /// The generation that has accepted its entry, or 0.
+    next_generation: u32,
     has_holders: bool,
     entry: Option<Entry>,
 }
@@ -130,6 +126,8 @@ struct State {
     /// The archives of the fenced generations.
     archives: Vec<Archive>,
     spares: Spares,
+    /// The entry that a late acceptance has archived on the range's holders.
+    accepted_row: Option<Archive>,
     pending_merge: Option<PlannedWrite>,
     /// What the next merge of that generation has found before it reads the key.
     early_replicas: Option<(usize, Box<[ArchivedReplica]>)>,
@@ -141,8 +139,6 @@ struct State {
     /// A bit for each generation that has deleted archived rows, and so has the only copy of their writes.
     releasing_generations: u8,
     late_write_count: u8,
-    /// True once a [`Race`] has happened.
-    has_excused_race: bool,
     violation: Option<&'static str>,
 }
 
@@ -156,7 +152,6 @@ struct ArchiveModel {
     /// False if a generation may be declared by peers that do not know of the previous one. A merge may then write an
     /// older value, so only [`NO_LOST_WRITE`] is checked.
     knows_generations: bool,
-    checked_race: Option<Race>,
 }
 
 const DEFAULT_MODEL: ArchiveModel = ArchiveModel {
@@ -165,7 +160,6 @@ const DEFAULT_MODEL: ArchiveModel = ArchiveModel {
     omitted_rule: None,
     uses_backups: true,
     knows_generations: true,
-    checked_race: None,
 };
 
 fn start_descriptor(index: usize) -> Descriptor {
@@ -212,7 +206,7 @@ impl State {
             Spares::Exposed(archive) => Some(archive),
             _ => None,
         };
-        self.archives.iter_mut().chain(spares)
+        self.archives.iter_mut().chain(spares).chain(&mut self.accepted_row)
     }
 
     /// Returns the last write of a client in those generations up to `index` that `is_selected`.
@@ -239,11 +233,6 @@ impl ArchiveModel {
         self.omitted_rule != Some(rule)
     }
 
-    fn record_race(&self, state: &mut State, race: Race) {
-        state.has_excused_race |=
-            state.has_accepted && self.knows_generations && self.checked_race != Some(race);
-    }
-
     fn record_origin(&self, origin: Origin) -> Origin {
         if self.has_rule(Rule::RecordOrigins) { origin } else { Origin::Client }
     }
@@ -259,6 +248,7 @@ impl ArchiveModel {
             generation: index as u32,
             settled_counter,
             closed_generation: None,
+            next_generation: 0,
             has_holders,
             entry,
         }
@@ -267,8 +257,9 @@ impl ArchiveModel {
     /// Returns what a merge in generation `index` finds.
     fn list_replicas(&self, state: &mut State, index: usize) -> Vec<ArchivedReplica> {
         let convert_archive = |archive: &mut Archive| {
-            let Archive { generation, settled_counter, closed_generation, has_holders, entry } =
-                *archive;
+            let Archive {
+                generation, settled_counter, closed_generation, has_holders, entry, ..
+            } = *archive;
             let evidence = match has_holders || !self.has_rule(Rule::RequireHolders) {
                 true => HolderEvidence::COMPLETE,
                 false => HolderEvidence::default(),
@@ -300,18 +291,25 @@ impl ArchiveModel {
         index: usize,
         accepts_unconfirmed: bool,
     ) -> Option<PlannedWrite> {
-        let replicas = self.list_replicas(state, index);
+        let mut replicas = self.list_replicas(state, index);
+        if accepts_unconfirmed && !self.has_rule(Rule::RequireHoldersOfLaterGenerations) {
+            let is_unconfirmed = |replica: &&mut ArchivedReplica| {
+                (replica.generation as usize) + 1 < index && !state.generations[index - 1].is_fenced
+            };
+            let unconfirmed = replicas.iter_mut().filter(is_unconfirmed);
+            unconfirmed.for_each(|replica| replica.evidence = HolderEvidence::COMPLETE);
+        }
         self.plan_write(state, index, &replicas, accepts_unconfirmed)
     }
 
     fn plan_write(
         &self,
-        state: &State,
+        state: &mut State,
         index: usize,
         replicas: &[ArchivedReplica],
         accepts_unconfirmed: bool,
     ) -> Option<PlannedWrite> {
-        let (generation, descriptor) = (&state.generations[index], state.get_descriptor(index));
+        let (generation, descriptor) = (state.generations[index], state.get_descriptor(index));
         let current = generation.entry;
         let is_visited = replicas.iter().any(|replica| replica.entry.is_some())
             || current.is_some() && self.has_rule(Rule::VisitKeysWithoutRows);
@@ -339,6 +337,18 @@ impl ArchiveModel {
             false => generation.choose_version(self.record_origin(origin)),
         };
         let base = (!generation.has_open_loss).then_some((current, generation.purged_counter));
+        if let Some((generation, entry)) = key.find_accepted_value()
+            && self.has_rule(Rule::ArchiveAcceptedEntries)
+        {
+            state.accepted_row = Some(Archive {
+                generation,
+                settled_counter: 0,
+                closed_generation: state.accepted_row.and_then(|row| row.closed_generation),
+                next_generation: index as u32,
+                has_holders: false,
+                entry: Some(entry),
+            });
+        }
         Some(PlannedWrite { index, entry: Entry { version, ..entry }, base })
     }
 
@@ -460,14 +470,12 @@ impl ArchiveModel {
                 key.classify_writes().iter().map(|write| (write.0, write.1.version)).collect();
         }
         redundant.retain(|(generation, _)| (*generation as usize) < index);
-        let has_later_merge = state.pending_merge.is_some_and(|write| write.index > index)
-            || (state.generations[index + 1..].iter())
-                .any(|later| later.entry.or(later.purged_tombstone).is_some());
-        if has_later_merge && !redundant.is_empty() {
-            self.record_race(state, Race::ReleaseInSupersededGeneration);
-        }
         state.releasing_generations |= u8::from(!redundant.is_empty()) << index;
-        for archive in state.list_reachable_archives() {
+        let is_releasable = |archive: &&mut Archive| {
+            archive.next_generation as usize <= index
+                || !self.has_rule(Rule::KeepRowsOfHigherGenerations)
+        };
+        for archive in state.list_reachable_archives().filter(is_releasable) {
             let generation = archive.generation;
             archive.entry.take_if(|entry| redundant.contains(&(generation, entry.version)));
             if redundant.iter().any(|name| name.0 == generation)
@@ -506,10 +514,7 @@ impl ArchiveModel {
                 state.spares = Spares::Exposed(archive);
             }
             (Action::HideSpares, Spares::Exposed(archive)) => {
-                if state.pending_merge.is_some() {
-                    self.record_race(&mut state, Race::HideSparesDuringMerge);
-                }
-                state.spares = Spares::Hidden(archive);
+                state.spares = Spares::Hidden(archive)
             }
             (Action::FinishMerge, _) => {
                 let write = state.pending_merge.take().filter(|write| write.index == index)?;
@@ -560,7 +565,7 @@ impl ArchiveModel {
                 let is_accepted = matches!(action, Action::PlanAcceptance);
                 state.pending_merge = Some(match state.early_replicas.take_if(|x| x.0 == index) {
                     Some((_, replicas)) => {
-                        self.plan_write(&state, index, &replicas, is_accepted)?
+                        self.plan_write(&mut state, index, &replicas, is_accepted)?
                     }
                     None => self.plan_merge(&mut state, index, is_accepted)?,
                 });
@@ -613,6 +618,7 @@ impl Model for ArchiveModel {
             generations: vec![start_generation(0)],
             archives: Vec::new(),
             spares: Spares::None,
+            accepted_row: None,
             pending_merge: None,
             early_replicas: None,
             writes: Vec::new(),
@@ -620,7 +626,6 @@ impl Model for ArchiveModel {
             has_imported: false,
             releasing_generations: 0,
             late_write_count: 0,
-            has_excused_race: false,
             violation: None,
         }
     }
@@ -673,7 +678,7 @@ impl Model for ArchiveModel {
         let is_put_lost = last.is_some_and(is_lost) || indexes.clone().any(has_lost_conflict);
         (indexes.into_iter().find_map(|index| self.find_wrong_read(state, index)))
             .or(state.violation)
-            .filter(|_| self.knows_generations && !state.has_excused_race)
+            .filter(|_| self.knows_generations)
             .or(is_put_lost.then_some(NO_LOST_WRITE))
     }
 
@@ -711,7 +716,6 @@ fn assert_properties(model: ArchiveModel) {
 #[test]
 fn declarations_without_evidence_destroy_no_write() {
     assert_properties(ArchiveModel { generation_count: 2, max_write_count: 4, ..DEFAULT_MODEL });
-    assert_properties(DEFAULT_MODEL);
 }
 
 #[test]
@@ -743,7 +747,7 @@ fn each_omitted_rule_has_a_counterexample() {
         (Rule::HideProvisionalValues, NO_OLDER_VALUE),
         (Rule::ReleaseOnlyApplied, NO_LOST_WRITE),
         (Rule::ReleaseOnlyAfterClosure, NO_UNDONE_WRITE),
-        (Rule::RecordClosedGeneration, NO_UNDONE_WRITE),
+        (Rule::RecordClosedGeneration, NO_OMITTED_WRITE),
         (Rule::ArchivePurgedTombstones, NO_UNDONE_WRITE),
         (Rule::RequireHolders, NO_OLDER_VALUE),
         (Rule::NameSupersededGenerations, NO_OLDER_VALUE),
@@ -752,6 +756,7 @@ fn each_omitted_rule_has_a_counterexample() {
         (Rule::RewriteContestedKeys, NO_UNDONE_WRITE),
         (Rule::ReplaceRetractionFirst, NO_UNDONE_WRITE),
         (Rule::SearchAfterBase, NO_UNDONE_WRITE),
+        (Rule::KeepRowsOfHigherGenerations, NO_UNDONE_WRITE),
     ];
     let find_property = |rule| {
         let report = run_model(ArchiveModel { omitted_rule: Some(rule), ..DEFAULT_MODEL });
@@ -763,16 +768,20 @@ fn each_omitted_rule_has_a_counterexample() {
     );
 }
 
-#[test]
-#[should_panic(expected = "violated: a read undoes no put or delete")]
-fn acceptance_whose_spares_stop_during_the_merge_of_returning_holders_undoes_no_delete() {
-    let checked_race = Some(Race::HideSparesDuringMerge);
-    assert_properties(ArchiveModel { generation_count: 2, checked_race, ..DEFAULT_MODEL });
+/// Fails unless `model` undoes a write without `rule`, and has every property with it.
+fn assert_rule_prevents_undone_write(model: ArchiveModel, rule: Rule) {
+    let report = run_model(ArchiveModel { omitted_rule: Some(rule), ..model });
+    assert_eq!(report.counterexample.map(|found| found.property), Some(NO_UNDONE_WRITE));
+    assert_properties(model);
 }
 
 #[test]
-#[should_panic(expected = "violated: a read undoes no put or delete")]
+fn acceptance_whose_spares_stop_during_the_merge_of_returning_holders_undoes_no_delete() {
+    let model = ArchiveModel { generation_count: 2, ..DEFAULT_MODEL };
+    assert_rule_prevents_undone_write(model, Rule::ArchiveAcceptedEntries);
+}
+
+#[test]
 fn acceptance_beside_a_merge_in_a_superseded_generation_undoes_no_delete() {
-    let checked_race = Some(Race::ReleaseInSupersededGeneration);
-    assert_properties(ArchiveModel { checked_race, ..DEFAULT_MODEL });
+    assert_rule_prevents_undone_write(DEFAULT_MODEL, Rule::RequireHoldersOfLaterGenerations);
 }

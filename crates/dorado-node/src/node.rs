@@ -3,7 +3,9 @@
 use std::{collections::BTreeSet, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use dorado_core::{Descriptor, Key, KeyInterval, PeerId, archive::Origin, survey::RangeHealth};
+use dorado_core::{
+    Descriptor, Key, KeyInterval, PeerId, archive::Origin, recovery::Force, survey::RangeHealth,
+};
 use dorado_net::{AccessError, Scope, Subject};
 use dorado_storage::StoreError;
 use futures::{
@@ -32,7 +34,7 @@ const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Node {
     pub(crate) supervisor: Arc<Supervisor>,
     authority: Option<Arc<Authority>>,
-    pub(crate) is_forced: bool,
+    pub(crate) force: Force,
     pub(crate) account: Option<Arc<MemoryAccount>>,
     /// `None` if each scan is a request of its own.
     scan_admission: Option<Arc<ScanAdmission>>,
@@ -46,7 +48,7 @@ impl Node {
         Ok(Node {
             supervisor: Supervisor::start(config, environment)?,
             authority: None,
-            is_forced: false,
+            force: Force::None,
             account: None,
             scan_admission: None,
         })
@@ -71,10 +73,10 @@ impl Node {
         Ok(Node { authority: Some(authority), ..self.clone() })
     }
 
-    /// With `is_forced`, the requests that discard data count silent peers and failed stores as lost.
-    /// Otherwise they count only peers whose hosts say that they have stopped.
-    pub fn with_force(self, is_forced: bool) -> Node {
-        Node { is_forced, ..self }
+    /// Returns a handle whose requests that discard data rely on the operator's assertion `force`. Without one they
+    /// count only peers whose hosts say that they have stopped.
+    pub fn with_force(self, force: impl Into<Force>) -> Node {
+        Node { force: force.into(), ..self }
     }
 
     /// Returns the handle of one request. Its reads wait for room in `account`, and count there until

@@ -14,7 +14,7 @@ use crate::{
 impl Node {
     fn start_recovery(&self, timeout: Duration) -> Recovery {
         let peer = self.supervisor.get_peer();
-        Recovery::new(peer.ring.clone(), peer.coordinator.clone(), self.is_forced, timeout)
+        Recovery::new(peer.ring.clone(), peer.coordinator.clone(), self.force, timeout)
     }
 
     /// Chooses 14 live peers, and returns the encoded first descriptor for the root key to sign.

@@ -34,6 +34,8 @@ pub struct ArchivedWritePage {
 pub struct ArchiveMergeReport {
     /// The values that were written to their ranges.
     pub merged_count: usize,
+    /// The keys outside an open loss whose outdated value was deleted, because too few archives have the newer one.
+    pub retracted_count: usize,
     /// The writes that stay archived although their range has no open loss.
     pub remaining_count: usize,
     /// The start of the next request. After a [`MergeClosure`] it may precede that of this one.

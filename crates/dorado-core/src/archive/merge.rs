@@ -69,7 +69,8 @@ impl ArchivedKey<'_> {
     /// entry. An archive without an entry stands for a purged tombstone at its settled counter.
     pub fn find_last_write(&self, generation: u32) -> Option<Entry> {
         let entries = self.list_replicas(generation).filter_map(|replica| replica.entry);
-        let highest = select_last_entry(generation, entries);
+        let highest = select_last_entry(generation, entries)
+            .filter(|_| !self.is_absent_on_holders(generation));
         let counter = (self.list_replicas(generation))
             .filter(|replica| replica.entry.is_none() && !self.is_released(replica))
             .map(|replica| replica.settled_counter)
@@ -78,6 +79,14 @@ impl ArchivedKey<'_> {
         let create_tombstone =
             |counter| Entry::new(Version { counter, write_id: IMPLIED_WRITE_ID }, None);
         counter.map(create_tombstone).or(highest)
+    }
+
+    /// Returns true if a quorum of holders had no entry, so that any other row is outdated or was never
+    /// acknowledged. The archive of a full holder has no settled counter that would show it.
+    fn is_absent_on_holders(&self, generation: u32) -> bool {
+        self.has_holder_quorum(generation)
+            && (self.list_replicas(generation))
+                .all(|replica| replica.entry.is_none() || replica.evidence.count_holders() == 0)
     }
 
     /// Returns true if `replica` may have had a row, and has none. No row is deleted while its loss is open.
@@ -109,22 +118,48 @@ impl ArchivedKey<'_> {
     }
 
     /// Returns true if the range has received the last write of `generation`, so that any remaining row is
-    /// an outdated copy. A closure may have deleted that write again.
+    /// an outdated copy. A closure may have deleted that write again, and an import may have replaced its tombstone.
     fn is_exhausted(&self, generation: u32) -> bool {
         self.collect_evidence(generation, |replica| self.is_released(replica)).has_quorum()
-            && self.find_current_write().is_none_or(|entry| entry.get_origin() != Origin::Closure)
+            && match self.find_current_write().map(|entry| entry.get_origin()) {
+                Some(Origin::Closure) => false,
+                Some(Origin::Backup) => !self.has_holder_quorum(generation),
+                _ => true,
+            }
     }
 
-    /// Returns true if no absent holder of `generation`, or of a later one, can have an acknowledged write.
-    pub fn is_confirmed(&self, generation: u32) -> bool {
+    /// Returns true if some replica of `generation` has its last acknowledged write.
+    fn has_holder_quorum(&self, generation: u32) -> bool {
+        self.collect_evidence(generation, |replica| !self.is_released(replica)).has_quorum()
+    }
+
+    /// Returns true if each known generation between `generation` and the range's has a quorum of holders.
+    fn has_later_holders(&self, generation: u32) -> bool {
         let named_generations = self.replicas.iter().flat_map(|replica| {
             [replica.generation, replica.next_generation, replica.closed_generation.unwrap_or(0)]
         });
         let later_generations = generation + 1..self.descriptor.get_generation();
         let later =
             BTreeSet::from_iter(named_generations.filter(|x| later_generations.contains(x)));
-        self.collect_evidence(generation, |replica| !self.is_released(replica)).has_quorum()
-            && later.into_iter().all(|later| self.collect_evidence(later, |_| true).has_quorum())
+        later.into_iter().all(|later| self.collect_evidence(later, |_| true).has_quorum())
+    }
+
+    /// Returns true if no absent holder of `generation`, or of a later one, can have an acknowledged write.
+    pub fn is_confirmed(&self, generation: u32) -> bool {
+        self.has_holder_quorum(generation) && self.has_later_holders(generation)
+    }
+
+    /// Returns true if a merge may have found a delete after `newest`, the last known write of `generation`, and
+    /// released it. No disk then has that delete, so no later merge could correct an acceptance of `newest`.
+    fn may_have_released_delete(&self, generation: u32, newest: Entry) -> bool {
+        let has_holder = |is_counted: &dyn Fn(&ArchivedReplica) -> bool| {
+            self.collect_evidence(generation, is_counted).count_holders() > 0
+        };
+        let is_released_by_holder = self.current.and_then(get_value_hash).is_none()
+            && has_holder(&|replica| self.is_released(replica))
+            && !has_holder(&|replica| replica.entry.is_some_and(|x| x.version == newest.version));
+        !self.has_holder_quorum(generation)
+            && (is_released_by_holder || !self.has_later_holders(generation))
     }
 
     /// Returns true if `archived`, the last write of `generation`, is later than what `other` stands for.
@@ -137,10 +172,19 @@ impl ArchivedKey<'_> {
                 && other.version.counter <= compute_first_counter(generation)
                 && self.list_replicas(generation).all(|replica| replica.entry.is_none());
             // A copy or a backup may stand for an earlier write than one that has been merged and released.
-            let mut originals = self.list_replicas(find_counter_generation(other.version.counter));
+            let original_generation = find_counter_generation(other.version.counter);
+            let is_released_later =
+                |x: &ArchivedReplica| self.is_released(x) && x.closed_generation > Some(generation);
+            let collect_evidence = |is_counted: &dyn Fn(&ArchivedReplica) -> bool| {
+                self.collect_evidence(original_generation, is_counted)
+            };
+            // A release by spares alone has followed an acceptance, if the holders were merged before it.
+            let is_accepted = collect_evidence(&|x| self.is_released(x)).has_quorum()
+                && collect_evidence(&is_released_later).count_holders() == 0;
             let may_be_earlier = archived.get_origin() != Origin::Client
                 && other.get_origin() == Origin::Client
-                && originals.any(|x| self.is_released(x) && x.closed_generation > Some(generation));
+                && self.list_replicas(original_generation).any(is_released_later)
+                && !is_accepted;
             return other.version != archived.version && !was_never_merged && !may_be_earlier;
         }
         // The write that `other` stands for is among the replicas, unless it has been released.
@@ -211,7 +255,8 @@ impl ArchivedKey<'_> {
     pub fn plan_merge(&self, is_decodable: impl FnOnce(&Entry) -> bool) -> Option<MergeStep> {
         let (generation, newest) = self.find_pending_write()?;
         let current_hash = self.current.and_then(get_value_hash);
-        let is_accepted = self.accepts_unconfirmed || self.is_confirmed(generation);
+        let is_accepted = self.is_confirmed(generation)
+            || self.accepts_unconfirmed && !self.may_have_released_delete(generation, newest);
         if self.descriptor.has_open_loss {
             // Any other entry has a version of this generation, so only a write after the closure replaces it.
             let is_lower = |current: Entry| current.version < newest.version;
@@ -335,16 +380,68 @@ mod tests {
         accepts_unconfirmed: bool,
     ) -> Option<MergeStep> {
         let holder = (Contact { id: PeerId([0; 16]), address: ([0; 4], 0).into() }, Incarnation(1));
-        let first = Descriptor::new_first([holder; 14]);
         let mut descriptor = Descriptor::start_generation(Rectangle::default(), 1, [holder; 14]);
         descriptor.has_open_loss = false;
         descriptor.counters.purged += 5;
-        let holders = (0..holder_count).map(|index| HolderEvidence::new(&first, Some((index, 1))));
-        let evidence = holders.fold(HolderEvidence::default(), HolderEvidence::unite);
         let entry = Some(create_value(1, Origin::Client, b"archived"));
-        let replicas = &[ArchivedReplica { evidence, entry, ..Default::default() }];
+        let replicas = &[create_replica(holder_count, entry, None)];
         ArchivedKey { replicas, current, descriptor: &descriptor, accepts_unconfirmed }
             .plan_merge(|_| accepts_unconfirmed)
+    }
+
+    /// Returns the replica of generation 0 that has the evidence of `holder_count` holders.
+    fn create_replica(
+        holder_count: usize,
+        entry: Option<Entry>,
+        closed_generation: Option<u32>,
+    ) -> ArchivedReplica {
+        let holder = (Contact { id: PeerId([0; 16]), address: ([0; 4], 0).into() }, Incarnation(1));
+        let first = Descriptor::new_first([holder; 14]);
+        let holders = (0..holder_count).map(|index| HolderEvidence::new(&first, Some((index, 1))));
+        let evidence = holders.fold(HolderEvidence::default(), HolderEvidence::unite);
+        ArchivedReplica { evidence, entry, closed_generation, ..Default::default() }
+    }
+
+    fn plan_acceptance(
+        replicas: &[ArchivedReplica],
+        current: Option<Entry>,
+        generation: u32,
+    ) -> Option<MergeStep> {
+        let holder = (Contact { id: PeerId([0; 16]), address: ([0; 4], 0).into() }, Incarnation(1));
+        let open = Descriptor::start_generation(Rectangle::default(), generation, [holder; 14]);
+        let descriptor = &Descriptor { has_open_loss: false, ..open };
+        ArchivedKey { replicas, current, descriptor, accepts_unconfirmed: true }
+            .plan_merge(|_| true)
+    }
+
+    #[test]
+    fn spare_is_not_accepted_for_an_absent_key_that_fewer_than_six_holders_have_released() {
+        let entry = create_value(1, Origin::Client, b"outdated");
+        let spare = create_replica(0, Some(entry), None);
+        for (holder_count, expected) in [(0, Some(MergeStep::Copy(entry))), (1, None), (5, None)] {
+            let released = create_replica(holder_count, None, Some(1));
+            assert_eq!(plan_acceptance(&[spare, released], None, 1), expected, "{holder_count}");
+        }
+    }
+
+    #[test]
+    fn spare_is_not_merged_for_a_key_that_six_holders_without_settled_counters_lack() {
+        let spare = create_replica(0, Some(create_value(1, Origin::Client, b"purged")), None);
+        assert_eq!(plan_acceptance(&[spare, create_replica(6, None, None)], None, 1), None);
+        assert!(plan_acceptance(&[spare, create_replica(5, None, None)], None, 1).is_some());
+    }
+
+    #[test]
+    fn merged_delete_replaces_an_accepted_value_whose_spares_a_later_generation_has_released() {
+        let accepted = Some(create_value(1, Origin::Client, b"outdated"));
+        let counter = compute_first_counter(1) + 1;
+        let delete = Entry::new(Version { counter, write_id: WriteId::RETRACTION }, None);
+        let merged = ArchivedReplica { generation: 1, ..create_replica(14, Some(delete), None) };
+        for (closed_generation, expected) in [(1, Some(MergeStep::Copy(delete))), (2, None)] {
+            let holders = create_replica(14, None, Some(closed_generation));
+            let replicas = [holders, create_replica(0, None, Some(2)), merged];
+            assert_eq!(plan_acceptance(&replicas, accepted, 2), expected);
+        }
     }
 
     #[test]

@@ -2,7 +2,8 @@
 //!
 //! A merge outside an open loss reads the key's base, then searches the archives, and then writes on that base. Further
 //! archives may appear before that write. A merge that finds them changes the base, even if the key already has
-//! their last write, and only then releases rows. So the outdated write either fails, or is replaced.
+//! their last write, and only then releases rows. So the outdated write either fails, or is replaced. An
+//! acceptance first archives its entries on the range's holders, so that the other merge finds them.
 
 use super::{ArchivedKey, Origin, merge::get_value_hash};
 use crate::{Entry, WriteId};
@@ -13,6 +14,17 @@ impl ArchivedKey<'_> {
     /// holders return in time needs no rewrite.
     pub fn has_retraction(&self) -> bool {
         self.find_current_write().is_some_and(|x| x.version.write_id == WriteId::RETRACTION)
+    }
+
+    /// Returns the unconfirmed value that an acceptance may write outside an open loss, with its generation. Its
+    /// peers may stop before another merge searches, so the range's holders must archive its entry before that write.
+    pub fn find_accepted_value(&self) -> Option<(u32, Entry)> {
+        self.find_pending_write().filter(|(generation, entry)| {
+            self.accepts_unconfirmed
+                && !self.descriptor.has_open_loss
+                && !entry.is_tombstone
+                && !self.is_confirmed(*generation)
+        })
     }
 
     /// Returns the archived write that a merge copies although the key has its value, because a merge that has

@@ -46,6 +46,12 @@ impl Archive {
         }
     }
 
+    /// Returns true if a range in `closed_generation` may delete rows of `generation` from this archive. The merges
+    /// of a higher generation may depend on them.
+    pub fn accepts_release(&self, generation: u32, closed_generation: u32) -> bool {
+        generation == self.generation && closed_generation >= self.next_generation
+    }
+
     /// Records that the rows of `keys` may be deleted, because their range has them in `closed_generation`.
     pub fn record_release(&mut self, keys: &KeyInterval, closed_generation: u32) {
         let (span, generation) = self.released.take().unwrap_or((keys.clone(), 0));
@@ -66,8 +72,8 @@ impl Archive {
     pub fn add_source(&mut self, other: &Archive) {
         other.released.iter().for_each(|(span, generation)| self.record_release(span, *generation));
         other.purged_span.iter().for_each(|span| self.record_purge(span));
-        self.next_generation = self.next_generation.max(other.next_generation);
         if other.rectangle.contains_rectangle(&self.rectangle) {
+            self.next_generation = self.next_generation.max(other.next_generation);
             self.settled_counter = self.settled_counter.max(other.settled_counter);
             self.evidence = self.evidence.unite(other.evidence);
         } else {

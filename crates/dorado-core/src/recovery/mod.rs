@@ -4,6 +4,7 @@
 //! peers could continue it, and which absent ones may still have its data are functions of that alone.
 
 mod absent_peers;
+mod force;
 mod inventory;
 mod range_state;
 mod spare_survivors;
@@ -11,6 +12,7 @@ mod unlisted;
 
 pub use self::{
     absent_peers::AbsentPeers,
+    force::Force,
     inventory::{Obstacle, ReplicaInventory},
     range_state::{RangeState, join_lost_ranges},
     unlisted::UnlistedReplicas,

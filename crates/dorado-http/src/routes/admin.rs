@@ -9,7 +9,7 @@ use dorado_client::{
 };
 use dorado_core::{
     Key, KeyInterval, MAX_KEY_BYTES, Version, WriteId,
-    descriptor_versions::decode_signed_descriptor, loss::ClosedLoss,
+    descriptor_versions::decode_signed_descriptor, loss::ClosedLoss, recovery::Force,
 };
 use dorado_node::{LossDeclaration, LossDeclarationPage, Node};
 
@@ -20,6 +20,7 @@ use super::{
 use crate::{
     error::{ApiError, ErrorCode},
     request::{ApiRequest, ApiResult},
+    uri::create_parameter_error,
 };
 
 /// Propose the first descriptor of a new network
@@ -68,7 +69,7 @@ pub async fn handle_signed_descriptor(node: Node, mut request: ApiRequest) -> Ap
     params(
         ("key" = String, Query, description = "A key in the range"),
         ("minimum_generation" = Option<u32>, Query, minimum = 1, description = "By default 1"),
-        ("force" = Option<bool>, Query, description = "True to count silent peers as lost"),
+        ("force" = Option<String>, Query, description = "`unknown-peers` to assert that no range has moved to such peers. `true` also counts silent peers as lost"),
     ),
     responses(
         (status = 200, description = "The descriptor to sign", body = ProposedLossDeclaration),
@@ -91,7 +92,7 @@ pub async fn handle_loss_declaration(node: Node, request: ApiRequest) -> ApiResu
         ("start" = Option<String>, Query, description = "The `next_key` of the previous page"),
         ("end" = Option<String>, Query, description = "Exclusive upper bound"),
         ("minimum_generation" = Option<u32>, Query, minimum = 1, description = "By default 1"),
-        ("force" = Option<bool>, Query, description = "True to count silent peers as lost"),
+        ("force" = Option<String>, Query, description = "`unknown-peers` to assert that no range has moved to such peers. `true` also counts silent peers as lost"),
     ),
     responses((status = 200, description = "The descriptors to sign", body = ProposedLossDeclarations)),
 )]
@@ -110,7 +111,7 @@ pub async fn handle_loss_declarations(node: Node, request: ApiRequest) -> ApiRes
         ("start" = Option<String>, Query, description = "The `next_key` of the previous page"),
         ("end" = Option<String>, Query, description = "Exclusive upper bound"),
         ("minimum_generation" = Option<u32>, Query, minimum = 1, description = "By default 1"),
-        ("force" = Option<bool>, Query, description = "True to count silent peers as lost"),
+        ("force" = Option<String>, Query, description = "`unknown-peers` to assert that no range has moved to such peers. `true` also counts silent peers as lost"),
     ),
     responses((status = 200, description = "The descriptors to sign", body = ProposedLossDeclarations)),
 )]
@@ -144,7 +145,10 @@ pub async fn handle_cancellations(node: Node, mut request: ApiRequest) -> ApiRes
 }
 
 pub(super) fn apply_force(node: Node, request: &ApiRequest) -> Result<Node, ApiError> {
-    Ok(node.with_force(request.query.parse_flag("force")?))
+    let text = request.query.get_text("force").unwrap_or("false");
+    let force = text.parse::<Force>();
+    let create_error = |error| create_parameter_error("force", format!("is {text:?}, {error}"));
+    Ok(node.with_force(force.map_err(create_error)?))
 }
 
 pub(super) fn parse_listed_version(

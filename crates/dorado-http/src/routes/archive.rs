@@ -64,13 +64,18 @@ pub async fn handle_merge(node: Node, mut request: ApiRequest) -> ApiResult {
         dorado_node::MergeClosure { start: start.as_str().into(), generation, unix_time_s }
     });
     let (node, interval) = (apply_force(node, &request)?, parse_bounds(&request));
-    let dorado_node::ArchiveMergeReport { merged_count, remaining_count, next_key } =
-        match request.query.parse_flag("accept")? {
-            true => node.accept_archived_writes(interval, request.timeout).await?,
-            false => node.merge_archived_writes(interval, closure, request.timeout).await?,
-        };
+    let dorado_node::ArchiveMergeReport {
+        merged_count,
+        retracted_count,
+        remaining_count,
+        next_key,
+    } = match request.query.parse_flag("accept")? {
+        true => node.accept_archived_writes(interval, request.timeout).await?,
+        false => node.merge_archived_writes(interval, closure, request.timeout).await?,
+    };
     let next_key = next_key.as_ref().map(Key::to_string);
-    Ok(Json(ArchiveMergeReport { merged_count, remaining_count, next_key }).into_response())
+    Ok(Json(ArchiveMergeReport { merged_count, retracted_count, remaining_count, next_key })
+        .into_response())
 }
 
 /// Apply the exported writes that are still the newest of their keys

@@ -164,7 +164,7 @@ async fn dispatch_peer_request(
         R::FindArchives(body) => serve_now(body, |body| {
             ring.learn_descriptors(&body.descriptors);
             let registered = peer.archive_registry.list_peers(&body.interval, rpc.runtime.now());
-            Ok((holder.regions.find_archives(&body.interval)?, registered))
+            Ok((holder.regions.find_archives(&body)?, registered))
         }),
         R::RegisterArchive(body) => serve_now(body, |body| {
             peer.archive_registry.handle_registration(body, rpc.runtime.now(), &ring.timing);

@@ -112,7 +112,7 @@ impl Recovery {
         let (mut remaining, mut discarded_count) = (versions.clone(), 0);
         while !remaining.is_empty() {
             let (sources, _, states) = self.read_named_keys(&remaining).await?;
-            let mut names = Vec::new();
+            let (mut names, mut applied) = (Vec::new(), Vec::new());
             for state in states {
                 let versions = remaining.remove(&state.key).unwrap_or_default();
                 let mut writes = state.as_archived_key().classify_writes();
@@ -120,14 +120,16 @@ impl Recovery {
                 if !writes.is_empty() {
                     state.require_closed_loss()?;
                 }
-                // The archives may have the only fragments of a value whose entry the range has.
-                let is_applied =
-                    |write: &(u32, dorado_core::Entry, _)| write.2 == ArchiveStatus::Applied;
-                if writes.iter().any(is_applied) && !self.is_key_readable(&state.key).await {
-                    writes.retain(|write| !is_applied(write));
+                for (generation, entry, status) in writes {
+                    let names =
+                        if status == ArchiveStatus::Applied { &mut applied } else { &mut names };
+                    names.push(state.name_write(generation, entry.version));
                 }
-                names.extend(writes.iter().map(|write| state.name_write(write.0, write.1.version)));
             }
+            // The archives may have the only fragments of a value whose entry the range has.
+            let keys = applied.iter().map(|name| name.key.clone()).collect();
+            let unreadable = self.select_unreadable_keys(keys).await?;
+            names.extend(applied.into_iter().filter(|name| !unreadable.contains(&name.key)));
             discarded_count += names.len();
             self.delete_archived_writes(&sources, names).await?;
         }

@@ -65,12 +65,18 @@ pub(super) struct ArchiveInventory {
     pub next_key: Option<Key>,
 }
 
-fn create_peer_error(peer: Contact, error: Option<RpcError>) -> RequestError {
-    let cause = error.map_or("no answer".into(), |error| error.to_string());
-    RequestError::Unavailable(format!(
+fn require_response<T>(
+    (peer, outcome): (Contact, Option<Result<T, RpcError>>),
+) -> Result<T, RequestError> {
+    let cause = match outcome {
+        Some(Ok(response)) => return Ok(response),
+        Some(Err(error)) => error.to_string(),
+        None => "no answer".into(),
+    };
+    Err(RequestError::Unavailable(format!(
         "the archives of peer {} at {} are unavailable ({cause}): try again",
         peer.id, peer.address
-    ))
+    )))
 }
 
 impl Recovery {
@@ -90,30 +96,44 @@ impl Recovery {
         peers.iter().copied().zip(outcomes.await).collect()
     }
 
-    /// Sends `request` to `peers`, and again to each one that is still moving its rows to an archive. A full
-    /// peer takes one step of that for each request.
+    /// Sends each peer its request, and again while the peer is full. A full peer does a part of the work each time.
+    async fn call_full_peers<M: Message + Into<PeerRequest> + 'static>(
+        &self,
+        mut requests: Vec<(Contact, &Encoded<M>)>,
+    ) -> Vec<(Contact, Option<Result<M::Response, RpcError>>)> {
+        let (ring, class) = (&self.ring, TrafficClass::Foreground);
+        let deadline = ring.runtime.now() + ring.timing.recovery_space_timeout;
+        let mut outcomes = Vec::new();
+        loop {
+            let calls =
+                requests.iter().map(|&(x, request)| (x, ring.call_peer(x, request, class, None)));
+            let results = ring.collect_outcomes(calls.collect(), self.timeout).await;
+            for ((peer, request), outcome) in std::mem::take(&mut requests).into_iter().zip(results)
+            {
+                match outcome {
+                    Some(Err(RpcError::Refused(Refusal::Full)))
+                        if ring.runtime.now() < deadline =>
+                    {
+                        requests.push((peer, request));
+                    }
+                    outcome => outcomes.push((peer, outcome)),
+                }
+            }
+            if requests.is_empty() {
+                return outcomes;
+            }
+            ring.runtime.sleep(ring.timing.closure_poll_interval).await;
+        }
+    }
+
+    /// Sends `request` to `peers`, and again to each one that is still moving its rows to an archive.
     pub(super) async fn wait_for_archives(
         &self,
         peers: &[Contact],
         request: FindArchives,
     ) -> Vec<(Contact, Option<Result<<FindArchives as Message>::Response, RpcError>>)> {
-        let (runtime, timing) = (&self.ring.runtime, &self.ring.timing);
-        let deadline = runtime.now() + timing.recovery_space_timeout;
-        let mut outcomes = self.call_peers(peers, request.clone(), TrafficClass::Foreground).await;
-        while runtime.now() < deadline {
-            let full = outcomes.extract_if(.., |(_, outcome)| {
-                matches!(outcome, Some(Err(RpcError::Refused(Refusal::Full))))
-            });
-            let full_peers = Vec::from_iter(full.map(|(peer, _)| peer));
-            if full_peers.is_empty() {
-                break;
-            }
-            runtime.sleep(timing.closure_poll_interval).await;
-            outcomes.extend(
-                self.call_peers(&full_peers, request.clone(), TrafficClass::Foreground).await,
-            );
-        }
-        outcomes
+        let request = Encoded::for_peer(request);
+        self.call_full_peers(peers.iter().map(|&peer| (peer, &request)).collect()).await
     }
 
     /// Returns the ranges of the first part of `interval`, without any archive.
@@ -153,8 +173,8 @@ impl Recovery {
         while !unasked.is_empty() && !sources.descriptors.is_empty() {
             unasked.retain(|peer| asked.insert(peer.id));
             let (interval, descriptors) = (interval.clone(), descriptors.clone());
-            let outcomes =
-                self.wait_for_archives(&unasked, FindArchives { interval, descriptors }).await;
+            let request = FindArchives { interval, descriptors };
+            let outcomes = self.wait_for_archives(&unasked, request).await;
             unasked.clear();
             for (peer, outcome) in outcomes {
                 match outcome {
@@ -213,11 +233,7 @@ impl Recovery {
         request: M,
         class: TrafficClass,
     ) -> Result<Vec<M::Response>, RequestError> {
-        let get_response = |(peer, outcome): (Contact, Option<Result<_, _>>)| match outcome {
-            Some(Ok(response)) => Ok(response),
-            _ => Err(create_peer_error(peer, outcome.and_then(Result::err))),
-        };
-        self.call_peers(peers, request, class).await.into_iter().map(get_response).collect()
+        self.call_peers(peers, request, class).await.into_iter().map(require_response).collect()
     }
 
     pub(super) async fn read_archives(
@@ -251,12 +267,23 @@ impl Recovery {
         sources: &ArchiveSources,
         names: Vec<ArchivedWriteName>,
     ) -> Result<(), RequestError> {
-        if names.is_empty() {
-            return Ok(());
-        }
-        self.call_all_peers(&sources.peers, DiscardArchivedRows(names), TrafficClass::Foreground)
-            .await
-            .map(drop)
+        let copy_name =
+            |name: &ArchivedWriteName| ArchivedWriteName { key: name.key.clone(), ..*name };
+        let create_request = |&peer: &Contact| {
+            let archives = Vec::from_iter(sources.archives.iter().filter(|(id, _)| *id == peer.id));
+            let is_covered = |name: &&ArchivedWriteName| {
+                archives.iter().any(|(_, ArchiveState { archive, .. })| {
+                    archive.generation == name.generation
+                        && archive.rectangle.contains_key(&name.key)
+                })
+            };
+            let own_names = Vec::from_iter(names.iter().filter(is_covered).map(copy_name));
+            (!own_names.is_empty())
+                .then(|| (peer, Encoded::for_peer(DiscardArchivedRows(own_names))))
+        };
+        let requests = Vec::from_iter(sources.peers.iter().filter_map(create_request));
+        let requests = requests.iter().map(|(peer, request)| (*peer, request)).collect();
+        self.call_full_peers(requests).await.into_iter().try_for_each(require_response)
     }
 }
 

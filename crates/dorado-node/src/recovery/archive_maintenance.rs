@@ -15,6 +15,7 @@ use dorado_core::{
     erasure::{Decoder, encode_value},
     packing,
     quorum::{DATA_FRAGMENT_COUNT, SLOT_COUNT},
+    recovery::Force,
 };
 use dorado_net::TrafficClass;
 use serde::Serialize;
@@ -32,7 +33,7 @@ use crate::{
     rpc::messages::{ArchivePage, ArchiveState, ArchivedRow, StoreArchive},
 };
 
-/// The surveys after which one is repeated for an archive without fragments, or after a failure.
+/// The surveys after which one is repeated for an archive without fragments, unless one of its peers is suspected.
 const IDLE_SURVEY_COUNT: u32 = 20;
 /// The peers that are asked to take one archive, until one has space.
 pub(super) const MAX_TARGET_COUNT: usize = 8;
@@ -67,7 +68,8 @@ pub async fn run_archive_maintenance(
 ) {
     let registration =
         run_archive_registration(ring.clone(), coordinator.clone(), holder.regions.clone());
-    let recovery = Recovery::new(ring.clone(), coordinator, false, ring.timing.failure_timeout);
+    let recovery =
+        Recovery::new(ring.clone(), coordinator, Force::None, ring.timing.failure_timeout);
     futures::future::join3(
         registration,
         recovery.run_handoffs(&holder),
@@ -228,15 +230,26 @@ impl Recovery {
                 }
                 let mut inspection = (previous.extract_if(.., |(other, _)| *other == name).next())
                     .map_or(Inspection { peers: BTreeSet::new(), idle_count: 0 }, |known| known.1);
-                if inspection.idle_count > 0 {
+                let has_failed_peer = inspection.peers.iter().any(|id| self.ring.is_suspected(*id));
+                if inspection.idle_count > 0 && !has_failed_peer {
                     inspection.idle_count -= 1;
-                } else if let Err(error) = match has_rows {
-                    true => self.repair_archives(generation, &name.1, &mut inspection).await,
-                    false => self.repair_records(generation, &name.1).await,
-                } {
-                    tracing::debug!("cannot repair the archives of {name:?}: {error}");
-                } else if !has_rows || holder.regions.get_archived_bytes() == 0 {
-                    inspection.idle_count = IDLE_SURVEY_COUNT;
+                } else {
+                    let previous_peers = inspection.peers.clone();
+                    inspection.idle_count = 0;
+                    let result = match has_rows {
+                        true => self.repair_archives(generation, &name.1, &mut inspection).await,
+                        false => {
+                            self.repair_records(generation, &name.1, &mut inspection.peers).await
+                        }
+                    };
+                    if let Err(error) = result {
+                        tracing::debug!("cannot repair the archives of {name:?}: {error}");
+                    // The survey after a change finds the peers that its repair has added.
+                    } else if inspection.peers == previous_peers
+                        && (!has_rows || holder.regions.get_archived_bytes() == 0)
+                    {
+                        inspection.idle_count = IDLE_SURVEY_COUNT;
+                    }
                 }
                 inspections.push((name, inspection));
             }
@@ -263,7 +276,9 @@ impl Recovery {
         {
             let archive = Archive { generation, rectangle, ..Archive::default() };
             let result = self.repair_part(&sources, archive).await;
-            inspection.idle_count = if result.is_err() { 2 } else { inspection.idle_count };
+            if result.is_err() {
+                (inspection.peers, inspection.idle_count) = (BTreeSet::new(), 2);
+            }
             result?;
         }
         inspection.peers = peers;

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use dorado_core::{Rectangle, archive::Archive, quorum::DATA_FRAGMENT_COUNT};
+use dorado_core::{PeerId, Rectangle, archive::Archive, quorum::DATA_FRAGMENT_COUNT};
 
 use super::{
     Recovery,
@@ -21,17 +21,20 @@ fn includes_record(record: &Archive, other: &Archive) -> bool {
 }
 
 impl Recovery {
-    /// Repairs those records of `generation` and `rectangle` that no peer with a lower id has.
+    /// Repairs those records of `generation` and `rectangle` that no peer with a lower id has. Sets `found_peers`
+    /// to those that have any.
     pub(super) async fn repair_records(
         &self,
         generation: u32,
         rectangle: &Rectangle,
+        found_peers: &mut BTreeSet<PeerId>,
     ) -> Result<(), RequestError> {
         let sources = self.survey_archives(&rectangle.interval).await?;
         let states = sources.list_archives(generation, rectangle);
         let states = states.filter(|(_, x)| !x.has_rows && x.archive.rectangle == *rectangle);
         let mut records = Vec::from_iter(states.map(|(peer, state)| (peer, state.archive.clone())));
         records.sort_by_key(|(peer, _)| *peer);
+        *found_peers = records.iter().map(|(peer, _)| *peer).collect();
         // A record that is united with the released span of another would no longer show its implied deletes.
         let mut unions = Vec::<(_, Archive)>::new();
         for (peer, record) in &records {

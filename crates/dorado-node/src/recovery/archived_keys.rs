@@ -8,21 +8,23 @@ use std::{
 use bytes::Bytes;
 use dorado_core::{
     Descriptor, Direction, Entry, Key, KeyInterval, Rectangle, Version,
-    archive::{ArchivedKey, ArchivedReplica, MergeStep, Origin},
+    archive::{Archive, ArchivedKey, ArchivedReplica, MergeStep, Origin},
+    quorum::COMMIT_QUORUM,
 };
 use dorado_net::TrafficClass;
 
 use super::{
     Recovery,
     archive_inventory::{ArchiveInventory, ArchiveSources},
+    archive_maintenance::compute_copy_id,
     unavailable::find_key_span,
 };
 use crate::{
     Condition, RequestError, Write, WriteRequest,
-    coordinator::{Authority, KeyContent},
+    coordinator::Authority,
     rpc::{
         Operation,
-        messages::{ArchiveRows, ArchivedWriteName},
+        messages::{ArchivePage, ArchiveRows, ArchivedRow, ArchivedWriteName, StoreArchive},
     },
 };
 
@@ -131,10 +133,22 @@ impl Recovery {
         Ok((sources, inventory, states))
     }
 
-    /// Returns true unless the key has an entry whose value has too few fragments.
-    pub(super) async fn is_key_readable(&self, key: &Key) -> bool {
-        let page = self.coordinator.read_key(key, KeyContent::StoredValue, self.timeout).await;
-        page.is_ok_and(|page| page.missing.is_empty())
+    /// Returns those of `keys` whose value has too few fragments, or whose range cannot be read.
+    pub(super) async fn select_unreadable_keys(
+        &self,
+        mut keys: BTreeSet<Key>,
+    ) -> Result<BTreeSet<Key>, RequestError> {
+        let mut unreadable = BTreeSet::new();
+        while let Some((first, last)) = keys.first().zip(keys.last()) {
+            let span = KeyInterval { start: first.clone(), end: Some(last.get_successor()) };
+            let page = self.list_unavailable_keys(span, None).await?;
+            let unread = page.next_key.map(|key| keys.split_off(&key)).unwrap_or_default();
+            let read = std::mem::replace(&mut keys, unread).into_iter();
+            unreadable.extend(
+                read.filter(|key| page.unreadable.is_some() || page.entries.contains_key(key)),
+            );
+        }
+        Ok(unreadable)
     }
 
     /// Has the peers of each key archive its row, if it has that version and an earlier generation wrote it.
@@ -161,6 +175,39 @@ impl Recovery {
             // A full or absent peer must not keep a loss open.
             self.call_peers(&peers, ArchiveRows(rows), TrafficClass::Foreground).await;
         }
+    }
+
+    /// Has the holders of each key archive the entry of the unconfirmed value that `writes` copy, without fragments.
+    async fn archive_accepted_entries(&self, writes: &[LateWrite<'_>]) -> Result<(), RequestError> {
+        let mut pages = BTreeMap::<_, (_, ArchivePage)>::new();
+        for (state, ..) in writes.iter().filter(|(_, _, value)| value.is_some()) {
+            let Some((generation, entry)) = state.as_archived_key().find_accepted_value() else {
+                continue;
+            };
+            let rectangle = state.descriptor.get_rectangle();
+            let next_generation = state.descriptor.get_generation();
+            let archive = Archive { generation, rectangle, next_generation, ..Archive::default() };
+            let copy_id = compute_copy_id(&archive);
+            let archive = Archive { copy_id, ..archive };
+            let page = ArchivePage { archive, rows: Vec::new() };
+            let (_, page) = pages.entry(copy_id).or_insert((&state.descriptor, page));
+            let (key, entry) = (state.key.clone(), Some(entry));
+            page.rows.push(ArchivedRow { key, entry, fragments: Vec::new() });
+        }
+        for (descriptor, page) in pages.into_values() {
+            let holders = descriptor.slots.map(|slot| slot.contact);
+            let request = StoreArchive { page: page.into(), is_handoff: false };
+            let outcomes = self.call_peers(&holders, request, TrafficClass::Foreground).await;
+            let stored_count = outcomes.iter().filter(|x| matches!(x.1, Some(Ok(())))).count();
+            if stored_count < COMMIT_QUORUM {
+                return Err(RequestError::Unavailable(format!(
+                    "{stored_count} holders of range {:?} have recorded the acceptance, {COMMIT_QUORUM} \
+                     required: free space on full ones, or try again",
+                    descriptor.get_rectangle()
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Searches the archives again. Returns the indexes of those `writes`, which are in key order, for whose
@@ -202,11 +249,17 @@ impl Recovery {
         writes: &[LateWrite<'_>],
         authority: &Authority,
     ) -> Result<Vec<bool>, RequestError> {
+        self.archive_accepted_entries(writes).await?;
         let indexes = self.select_current_writes(inventory, writes).await?;
-        let retracted = writes.iter().filter(|write| write.1 == MergeStep::Retract);
-        let retracted =
-            retracted.filter_map(|(state, ..)| Some((state.key.clone(), state.current?.version)));
-        self.archive_values(retracted.collect()).await;
+        let retracted = indexes.iter().map(|&index| &writes[index]);
+        let retracted = Vec::from_iter(
+            (retracted.filter(|write| write.1 == MergeStep::Retract))
+                .filter_map(|(state, ..)| Some((state.key.clone(), state.current?.version))),
+        );
+        // Without a new closed loss, a mirror would take a retraction for a client's delete.
+        let retracted_keys = Vec::from_iter(retracted.iter().map(|(key, _)| key.clone()));
+        self.record_lost_keys(retracted_keys.clone()).await?;
+        self.archive_values(retracted).await;
         let mut outcomes = vec![false; writes.len()];
         let is_deferred = |index: usize| writes[index].0.as_archived_key().has_retraction();
         for batch in indexes.chunks(MAX_BATCH_WRITE_COUNT) {
@@ -232,7 +285,8 @@ impl Recovery {
                 }
             }
         }
-        Ok(outcomes)
+        // A mirror may have seen the first record while the values were still readable.
+        self.record_lost_keys(retracted_keys).await.map(|()| outcomes)
     }
 
     /// Returns true if the newest known descriptor has expired `key`.

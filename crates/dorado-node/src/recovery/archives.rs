@@ -7,7 +7,6 @@ use dorado_core::{
     archive::{MergeStep, Origin},
     erasure::Decoder,
 };
-use futures::{StreamExt, stream};
 
 use super::{
     Recovery,
@@ -15,10 +14,7 @@ use super::{
     archived_keys::KeyState,
     merge_writer::MergeWriter,
 };
-use crate::{
-    ArchiveMergeReport, MergeClosure, RequestError, Write,
-    coordinator::{Authority, CONCURRENT_SURVEY_COUNT},
-};
+use crate::{ArchiveMergeReport, MergeClosure, RequestError, Write, coordinator::Authority};
 
 /// The pages that one request merges. It searches for archives once.
 const MAX_MERGED_PAGE_COUNT: usize = 16;
@@ -82,6 +78,8 @@ impl Recovery {
             if !late.is_empty() {
                 let outcomes = self.apply_late_writes(&inventory, &late, authority).await?;
                 let applied = late.iter().zip(&outcomes).filter(|(_, is_applied)| **is_applied);
+                let retracted = applied.clone().filter(|(write, _)| write.1 == MergeStep::Retract);
+                report.retracted_count += retracted.count();
                 let merged = applied.filter(|(write, _)| !rewritten_keys.contains(&write.0.key));
                 report.merged_count += merged.filter(|(write, _)| write.2.is_some()).count();
                 if outcomes.contains(&false) {
@@ -139,25 +137,23 @@ impl Recovery {
         states: &[KeyState],
         kept_keys: &BTreeSet<Key>,
     ) -> Result<usize, RequestError> {
-        let (mut checks, mut remaining_count) = (Vec::new(), 0);
+        let (mut names, mut remaining_count) = (Vec::new(), 0);
         for state in states.iter().filter(|state| !state.descriptor.has_open_loss) {
             let key = state.as_archived_key();
             let writes = key.classify_writes().into_iter().map(|write| (write.0, write.1.version));
             remaining_count += writes.len();
-            let mut redundant = match state.is_expired() {
+            let redundant = match state.is_expired() {
                 true => writes.collect(),
                 false if kept_keys.contains(&state.key) => Vec::new(),
                 false => key.list_redundant_writes(),
             };
             remaining_count -= redundant.len();
-            checks.extend((!redundant.is_empty()).then_some(async move {
-                // The archives may have the only fragments of a value whose entry the range has.
-                let is_readable = self.is_key_readable(&state.key).await;
-                redundant.retain(|_| is_readable);
-                Vec::from_iter(redundant.iter().map(|name| state.name_write(name.0, name.1)))
-            }));
+            names.extend(redundant.iter().map(|name| state.name_write(name.0, name.1)));
         }
-        let names = stream::iter(checks).buffered(CONCURRENT_SURVEY_COUNT).concat().await;
+        // The archives may have the only fragments of a value whose entry the range has.
+        let keys = names.iter().map(|name| name.key.clone()).collect();
+        let unreadable = self.select_unreadable_keys(keys).await?;
+        names.retain(|name| !unreadable.contains(&name.key));
         self.delete_archived_writes(sources, names).await.map(|()| remaining_count)
     }
 }

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use dorado_core::{
-    Key, KeyInterval, Version,
+    Key, KeyInterval, Rectangle, Version,
     loss::{ClosedLoss, choose_closure_time_s},
 };
 use futures::{StreamExt, stream};
@@ -75,7 +75,7 @@ impl Recovery {
             while let Some(start) = unrecorded_key {
                 let unrecorded = KeyInterval { start, end: interval.end.clone() };
                 unrecorded_key =
-                    self.record_closure(&dated_loss, generation, unrecorded, false).await?;
+                    self.record_closure(&dated_loss, generation, unrecorded.into(), false).await?;
             }
             for keys in candidates {
                 receipts.extend(self.clear_unavailable_keys(keys, authority).await?);
@@ -90,22 +90,31 @@ impl Recovery {
         }
     }
 
-    /// Records `key` as a closed loss. An open loss of its range is recorded when that is closed.
-    pub(super) async fn record_lost_key(&self, key: &Key) -> Result<(), RequestError> {
-        let interval = KeyInterval::from_key(key);
-        let mut page = self.coordinator.list_ranges(interval.clone(), self.timeout).await?;
-        if let Some(gap) = page.unknown.pop() {
-            return Err(RequestError::Unavailable(gap.reason));
+    /// Records the span of `keys` in each of their ranges as a closed loss. An open loss is recorded when it is closed.
+    pub(super) async fn record_lost_keys(&self, mut keys: Vec<Key>) -> Result<(), RequestError> {
+        while let Some(key) = keys.first().cloned() {
+            let mut interval = KeyInterval::from_key(&key);
+            let mut page = self.coordinator.list_ranges(interval.clone(), self.timeout).await?;
+            if let Some(gap) = page.unknown.pop() {
+                return Err(RequestError::Unavailable(gap.reason));
+            }
+            let range = page.ranges.iter().find(|range| range.rectangle.contains_key(&key));
+            let descriptor = &range.expect("the ranges and the gaps cover the interval").descriptor;
+            for key in keys.extract_if(.., |key| descriptor.contains_key(key)) {
+                interval = interval.extend(&KeyInterval::from_key(&key));
+            }
+            let now_s = self.ring.runtime.get_unix_time().as_secs().try_into().unwrap_or(u32::MAX);
+            let unix_time_s = choose_closure_time_s(now_s, &descriptor.closed_losses);
+            let loss = ClosedLoss { interval: interval.clone(), unix_time_s };
+            let mut next_key = (!descriptor.has_open_loss).then_some(interval.start);
+            while let Some(start) = next_key {
+                let interval = KeyInterval { start, end: loss.interval.end.clone() };
+                let keys = descriptor.get_rectangle().with_interval(interval);
+                next_key =
+                    self.record_closure(&loss, descriptor.get_generation(), keys, false).await?;
+            }
         }
-        let range = page.ranges.iter().find(|range| range.rectangle.contains_key(key));
-        let descriptor = &range.expect("the ranges and the gaps cover the interval").descriptor;
-        if descriptor.has_open_loss {
-            return Ok(());
-        }
-        let now_s = self.ring.runtime.get_unix_time().as_secs().try_into().unwrap_or(u32::MAX);
-        let unix_time_s = choose_closure_time_s(now_s, &descriptor.closed_losses);
-        let loss = ClosedLoss { interval: interval.clone(), unix_time_s };
-        self.record_closure(&loss, descriptor.get_generation(), interval, false).await.map(drop)
+        Ok(())
     }
 
     /// Closes the open ranges of `loss`, and splits the one that reaches beyond its end. It deletes no key.
@@ -125,7 +134,7 @@ impl Recovery {
             };
             let open = ranges.into_iter().filter(is_closed);
             first_key = first_key.or(open.map(|range| range.rectangle.interval.start).min());
-            next_key = self.record_closure(loss, generation, interval, true).await?;
+            next_key = self.record_closure(loss, generation, interval.into(), true).await?;
         }
         Ok(first_key)
     }
@@ -145,12 +154,12 @@ impl Recovery {
         Ok((page.ranges, page.next_key))
     }
 
-    /// Records `loss` in the first page of the ranges in `interval`. Returns the start of the next page.
+    /// Records `loss` in the first page of the ranges in `keys`. Returns the start of the next page.
     async fn record_closure(
         &self,
         loss: &ClosedLoss,
         generation: u32,
-        interval: KeyInterval,
+        keys: Rectangle,
         may_split: bool,
     ) -> Result<Option<Key>, RequestError> {
         let can_close = |RangeState { descriptor, .. }: &RangeState| {
@@ -160,7 +169,8 @@ impl Recovery {
         let mut lowest_open_count = usize::MAX;
         let mut progress_time = self.ring.runtime.now();
         loop {
-            let (mut open, next_key) = self.list_generation(generation, &interval).await?;
+            let (mut open, next_key) = self.list_generation(generation, &keys.interval).await?;
+            open.retain(|range| range.rectangle.overlaps(&keys));
             // An accepted restore adds a record, possibly with a later date, and leaves a loss open.
             open.retain(|RangeState { descriptor, .. }| {
                 descriptor.has_open_loss || !descriptor.has_closed_loss(loss)

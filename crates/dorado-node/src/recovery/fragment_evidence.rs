@@ -6,7 +6,7 @@ use dorado_core::{
     packing::Rows,
     peer_state::PeerState,
     quorum::{DATA_FRAGMENT_COUNT, MAX_EARLIER_HOLDERS},
-    recovery::AbsentPeers,
+    recovery::{AbsentPeers, Force},
     wire::Added,
 };
 use dorado_net::TrafficClass;
@@ -223,7 +223,7 @@ impl Recovery {
                 return Err(missing.create_error(format!("key {key:?}")));
             }
             let is_list_full = descriptor.earlier_holders.len() >= MAX_EARLIER_HOLDERS;
-            if (is_list_full || has_evicted_holders) && !self.is_forced {
+            if (is_list_full || has_evicted_holders) && self.force != Force::SilentPeers {
                 return Err(RequestError::Unavailable(format!(
                     "key {key:?} is not known to be lost, because its range lists only the last \
                      of its former holders: pass --force (`force=true`) only if no other will return"

@@ -6,7 +6,7 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use dorado_core::{
-    Descriptor, Direction,
+    Descriptor, Direction, Key, KeyInterval,
     descriptor_versions::decode_signed_descriptor,
     quorum::{SLOT_COUNT, STORE_QUORUM},
     region::Role,
@@ -101,7 +101,9 @@ impl Recovery {
     async fn wait_for_installation_timeout(&self, descriptor: &Arc<Descriptor>) {
         self.ring.runtime.sleep(self.timeout / 2).await;
         if descriptor.get_generation() > 0 {
-            let (interval, descriptors) = (descriptor.interval.clone(), vec![descriptor.clone()]);
+            // A request for no keys waits for the adoption itself.
+            let interval = KeyInterval { start: Key::default(), end: Some(Key::default()) };
+            let descriptors = vec![descriptor.clone()];
             let holders = descriptor.slots.map(|slot| slot.contact);
             self.wait_for_archives(&holders, FindArchives { interval, descriptors }).await;
         }

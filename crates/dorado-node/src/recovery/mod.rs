@@ -31,6 +31,8 @@ mod unknown_ranges;
 
 use std::{sync::Arc, time::Duration};
 
+use dorado_core::recovery::Force;
+
 use self::peer_checks::PeerStateCache;
 pub use self::{archive_maintenance::run_archive_maintenance, archive_registry::ArchiveRegistry};
 use crate::{
@@ -43,8 +45,7 @@ pub struct Recovery {
     ring: Arc<Ring>,
     coordinator: Arc<Coordinator>,
     timeout: Duration,
-    /// True if the operator asserts that silent peers and failed stores will not return.
-    is_forced: bool,
+    force: Force,
     peer_states: PeerStateCache,
     address_cache: SilentAddressCache,
 }
@@ -53,10 +54,10 @@ impl Recovery {
     pub fn new(
         ring: Arc<Ring>,
         coordinator: Arc<Coordinator>,
-        is_forced: bool,
+        force: Force,
         timeout: Duration,
     ) -> Recovery {
         let (peer_states, address_cache) = Default::default();
-        Recovery { ring, coordinator, timeout, is_forced, peer_states, address_cache }
+        Recovery { ring, coordinator, timeout, force, peer_states, address_cache }
     }
 }

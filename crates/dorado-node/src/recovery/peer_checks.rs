@@ -13,7 +13,7 @@ use dorado_core::{
     Contact, PeerId, Rectangle,
     peer_state::PeerState,
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
-    recovery::AbsentPeers,
+    recovery::{AbsentPeers, Force},
 };
 use dorado_runtime::Instant;
 use tokio::sync::Mutex;
@@ -135,7 +135,7 @@ impl Recovery {
                 state != PeerState::Running && !self.is_stopped(state)
             });
         }
-        if self.is_forced {
+        if self.force == Force::SilentPeers {
             peers.addresses.clear();
         }
         peers.peers.retain(|id, (_, state)| {
@@ -166,18 +166,19 @@ impl Recovery {
         rectangle: &Rectangle,
         may_have_unknown_successor: bool,
     ) -> Result<(), RequestError> {
-        if self.is_forced || !may_have_unknown_successor {
+        if self.force != Force::None || !may_have_unknown_successor {
             return Ok(());
         }
         Err(RequestError::Unavailable(format!(
             "range {rectangle:?} may have moved to unknown peers, because fewer than {} of its last known \
-             holders answer with their current data: rule out a network partition, and pass --force \
-             (`force=true`) only if this peer reaches every running peer",
+             holders answer with their current data: rule out a network partition, and pass \
+             --force=unknown-peers (`force=unknown-peers`) only if this peer reaches every running peer",
             SLOT_COUNT - PAXOS_QUORUM + 1
         )))
     }
 
     fn is_stopped(&self, state: PeerState) -> bool {
-        state == PeerState::Stopped || self.is_forced && state == PeerState::Silent
+        state == PeerState::Stopped
+            || self.force == Force::SilentPeers && state == PeerState::Silent
     }
 }

@@ -129,7 +129,7 @@ impl Recovery {
         };
         self.require_unavailable_version(&key, record.version).await?;
         self.confirm_lost_values(vec![(key.clone(), record.version.write_id)]).await?;
-        self.record_lost_key(&key).await?;
+        self.record_lost_keys(vec![key.clone()]).await?;
         let version = self.choose_tombstone_version(&key, record.version);
         self.require_unavailable_version(&key, record.version).await?;
         self.archive_values(vec![(key.clone(), record.version)]).await;

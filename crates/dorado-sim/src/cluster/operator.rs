@@ -2,6 +2,7 @@
 
 use dorado_core::{
     Descriptor, Key, KeyInterval, Version, WriteId, loss::ClosedLoss, quorum::MAX_EARLIER_HOLDERS,
+    recovery::Force,
 };
 use dorado_net::RootKey;
 use dorado_node::{
@@ -25,7 +26,7 @@ pub async fn confirm_known_holders<T, F: Future<Output = Result<T, RequestError>
 ) -> Result<T, RequestError> {
     match request.clone()(node.clone()).await {
         Err(error) if error.to_string().contains("may have moved to unknown peers") => {
-            request(node.with_force(true)).await
+            request(node.with_force(Force::UnknownPeers)).await
         }
         result => result,
     }

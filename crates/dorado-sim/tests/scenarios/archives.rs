@@ -567,7 +567,6 @@ fn run_with_overfull_peer(script: impl AsyncFnOnce(&Cluster, &[Key], usize, &Mut
 }
 
 #[test]
-#[should_panic(expected = "is running): free space on full ones")]
 fn peer_without_space_for_a_declaration_lets_its_archive_be_merged() {
     run_with_overfull_peer(async |cluster, keys, _, _| assert_keys_are_merged(cluster, keys).await);
 }
@@ -575,11 +574,13 @@ fn peer_without_space_for_a_declaration_lets_its_archive_be_merged() {
 #[test]
 fn peer_without_space_for_a_declaration_loses_nothing_once_its_limit_is_raised() {
     run_with_overfull_peer(async |cluster, keys, peer, limit_bytes| {
-        let error = cluster.merge_archives(0, KeyInterval::default()).await.unwrap_err();
-        let names_peer = |&peer: &usize| {
-            format!("{error:?}").contains(&cluster.get_contact(peer).id.to_string())
-        };
-        assert_eq!(Vec::from_iter((0..14).filter(names_peer)), [peer], "{error:?}");
+        // Every value then needs the fragment of `peer`.
+        *limit_bytes.lock() = 200_000;
+        empty_disks(cluster, 1..5);
+        cluster.sleep(40 * FAILURE_TIMEOUT).await;
+        let writes = cluster.list_archived_writes(0).await.unwrap();
+        let is_exported = |key: &Key| writes.iter().any(|x| x.key == *key && x.value.is_some());
+        assert!(keys.iter().all(is_exported));
         *limit_bytes.lock() = 240_000;
         restart_peers(cluster, &[peer]);
         cluster.sleep(STEP_TIMEOUT / 2).await;

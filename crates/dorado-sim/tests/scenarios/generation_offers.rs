@@ -2,12 +2,13 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use dorado_core::loss::ClosedLoss;
 use dorado_node::Node;
 
 use crate::{
     archives::{merge_and_close, run_outside_history},
     fixture::*,
-    loss_evidence::delay_requests,
+    loss_evidence::{delay_requests, propose_cancellations},
 };
 
 /// A range that has lost 6 holders, and its declaration before it is installed.
@@ -103,6 +104,23 @@ fn range_resumes_after_a_declaration_that_eight_isolated_holders_have_learned() 
     assert!(isolate_eight_holders_of_declaration(), "the range needs an operator");
 }
 
+/// Installs the declaration `encoded` while `operator` reaches only 8 of its holders. Returns that partition.
+async fn isolate_majority(
+    cluster: &Cluster,
+    encoded: &[u8],
+    operator: usize,
+    new_holders: &[usize],
+) -> dorado_sim::FaultId {
+    let declared: Descriptor = dorado_core::packing::decode(encoded).unwrap();
+    let has_slot = declared.find_slot(cluster.get_contact(operator).id).is_some();
+    let isolated = [&[operator], &new_holders[..8 - usize::from(has_slot)]].concat();
+    let others: Vec<_> = (0..28).filter(|peer| !isolated.contains(peer)).collect();
+    let partition = cluster.get_network().add_partition(&isolated, &others);
+    let error = cluster.install_descriptor(operator, encoded.into()).await.unwrap_err().to_string();
+    assert!(error.contains("8 of 14 holders adopted"), "{error}");
+    partition
+}
+
 /// A majority of the new holders learns the declaration in a partition. The old holders learn it last.
 /// Returns true if the range is readable after the partition, without a command.
 fn isolate_eight_holders_of_declaration() -> bool {
@@ -110,13 +128,7 @@ fn isolate_eight_holders_of_declaration() -> bool {
     run_outside_history(disable_spares(build_options(1000)), async |cluster| {
         let Declaration { encoded, old_holders, operator, new_holders } =
             propose_declaration(cluster).await;
-        let declared: Descriptor = dorado_core::packing::decode(&encoded).unwrap();
-        let has_slot = declared.find_slot(cluster.get_contact(operator).id).is_some();
-        let isolated = [&[operator], &new_holders[..8 - usize::from(has_slot)]].concat();
-        let others: Vec<_> = (0..28).filter(|peer| !isolated.contains(peer)).collect();
-        let partition = cluster.get_network().add_partition(&isolated, &others);
-        let error = cluster.install_descriptor(operator, encoded).await.unwrap_err().to_string();
-        assert!(error.contains("8 of 14 holders adopted"), "{error}");
+        let partition = isolate_majority(cluster, &encoded, operator, &new_holders).await;
         old_holders[..6].iter().for_each(|&peer| cluster.start_peer(peer));
         cluster.sleep(40 * FAILURE_TIMEOUT).await;
         let written = put_value(cluster, old_holders[0], KEY).await;
@@ -132,4 +144,40 @@ fn isolate_eight_holders_of_declaration() -> bool {
         assert_eq!(get_version(cluster, operator).await, Ok(Some(written)));
     });
     is_readable
+}
+
+/// Only the operator's peer has kept the declaration. It returns between the proposal and the installation of the
+/// cancellation.
+#[test]
+fn declaration_that_returns_during_its_cancellation_forks_no_range() {
+    for delay in [0, 1, 20].map(|count| count * FAILURE_TIMEOUT) {
+        run_outside_history(disable_spares(build_options(1000)), async |cluster| {
+            let Declaration { encoded, old_holders, operator, new_holders } =
+                propose_declaration(cluster).await;
+            let disks = Vec::from_iter(new_holders.iter().map(|&x| (x, cluster.snapshot_disk(x))));
+            let partition = isolate_majority(cluster, &encoded, operator, &new_holders).await;
+            let isolation = isolate_peers(cluster, &[operator]);
+            disks.into_iter().for_each(|(peer, disk)| cluster.replace_disk(peer, disk));
+            cluster.sleep(FAILURE_TIMEOUT).await;
+            cluster.get_network().remove_fault(partition);
+            new_holders.iter().chain(&old_holders[..6]).for_each(|&peer| cluster.start_peer(peer));
+            cluster.sleep(40 * FAILURE_TIMEOUT).await;
+            let peer = old_holders[0];
+            // The checker allows a lower purge counter after the declaration only in a range with a closed loss.
+            let loss =
+                ClosedLoss { interval: KeyInterval::from_key(&"other".into()), unix_time_s: 1 };
+            cluster.close_loss(peer, loss, 0).await.unwrap();
+            let written = put_value(cluster, peer, KEY).await;
+            let mut page = propose_cancellations(cluster, peer, &encoded).await.unwrap();
+            cluster.get_network().remove_fault(isolation);
+            drop(get_version(cluster, operator).await);
+            cluster.sleep(delay).await;
+            cluster.write(operator, build_put(cluster, KEY)).await.unwrap_err();
+            drop(cluster.install_descriptor(peer, page.declarations.remove(0).descriptor).await);
+            cluster.sleep(40 * FAILURE_TIMEOUT).await;
+            for peer in [operator, peer] {
+                assert_eq!(get_version(cluster, peer).await, Ok(Some(written)));
+            }
+        });
+    }
 }

@@ -613,7 +613,7 @@ fn declaration_that_reached_only_an_isolated_holder_has_no_later_effect() {
     assert_interrupted_declaration_loses_no_write(1);
 }
 
-async fn propose_cancellations(
+pub async fn propose_cancellations(
     cluster: &Cluster,
     peer: usize,
     encoded: &[u8],

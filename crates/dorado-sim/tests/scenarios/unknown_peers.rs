@@ -1,5 +1,6 @@
 //! Peers that start from disks which predate some of the network's members.
 
+use dorado_core::recovery::Force;
 use dorado_storage::{Store, StoreOptions, WriteBatch};
 
 use crate::fixture::*;
@@ -64,6 +65,32 @@ fn declaration_needs_force_only_if_fewer_than_six_holders_answer() {
                 ),
             }
             holders[running_count..].iter().for_each(|&peer| cluster.start_peer(peer));
+        });
+    }
+}
+
+#[test]
+fn force_for_unknown_peers_counts_no_silent_holder_as_lost() {
+    for is_partitioned in [false, true] {
+        run_on_range_without_spares(28, async |cluster, holders, outsiders| {
+            put_value(cluster, holders[0], KEY).await;
+            match is_partitioned {
+                true => _ = cluster.get_network().add_partition(holders, outsiders),
+                false => kill_peers(cluster, holders),
+            }
+            cluster.sleep(4 * FAILURE_TIMEOUT).await;
+            let proposal = cluster.run_request(outsiders[0], "propose", async |node| {
+                let node = node.with_force(Force::UnknownPeers);
+                node.propose_loss_declarations(KeyInterval::default(), 1, STEP_TIMEOUT / 10).await
+            });
+            match proposal.await {
+                Ok(page) => assert_eq!((is_partitioned, page.declarations.len()), (false, 1)),
+                Err(error) => {
+                    assert!(is_partitioned && error.to_string().contains("is silent"), "{error}")
+                }
+            }
+            cluster.get_network().remove_all_faults();
+            holders.iter().for_each(|&peer| cluster.start_peer(peer));
         });
     }
 }

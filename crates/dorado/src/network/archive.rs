@@ -4,7 +4,8 @@ use std::{fs::File, io::BufReader, path::Path};
 
 use anyhow::{Context, ensure};
 use dorado_client::{
-    ArchivedWrite, ArchivedWriteName, Client, ClientError, MergeClosure, RestoreReceipt,
+    ArchiveMergeReport, ArchivedWrite, ArchivedWriteName, Client, ClientError, MergeClosure,
+    RestoreReceipt,
 };
 use dorado_core::{Key, KeyInterval};
 
@@ -103,6 +104,16 @@ pub async fn discard_archive(client: &Client, path: &Path, is_forced: bool) -> a
     Ok(())
 }
 
+fn print_retractions(report: &ArchiveMergeReport) {
+    if report.retracted_count > 0 {
+        println!(
+            "Deleted {} outdated values as a closed loss, because too few peers have returned with \
+             their newer ones. Import the backup again, or run `dorado network close-loss` when more return.",
+            report.retracted_count
+        );
+    }
+}
+
 /// Merges the archives of `interval`. Returns the number of merged values, and the number of
 /// archived writes that their ranges lack.
 pub async fn merge_archives(
@@ -117,6 +128,7 @@ pub async fn merge_archives(
         let page = client.merge_archived_writes(&start, end.as_deref(), closure).await?;
         merged_count += page.merged_count;
         remaining_count += page.remaining_count;
+        print_retractions(&page);
         next_key = page.next_key;
     }
     Ok((merged_count, remaining_count))
@@ -174,8 +186,16 @@ pub async fn accept_archives(
     let (end, mut merged_count) = (interval.end.as_ref().map(Key::to_string), 0);
     while let Some(start) = next_key {
         let page = client.accept_archived_writes(&start, end.as_deref()).await?;
+        print_retractions(&page);
         (next_key, merged_count) = (page.next_key, merged_count + page.merged_count);
     }
     println!("Accepted {merged_count} archived values.");
+    if let Some(key) = find_unconfirmed_key(client, interval).await? {
+        eprintln!(
+            "warning: some values are not accepted, such as that of {key:?}. An earlier merge may have \
+             found a later delete, or the key has another value in an open loss. Run `dorado network \
+             close-loss` when further holders return. `export-archive` prints the values."
+        );
+    }
     Ok(())
 }

@@ -28,6 +28,7 @@ use std::process::ExitCode;
 
 use anyhow::ensure;
 use clap::Subcommand;
+use dorado_core::recovery::Force;
 
 pub use self::{
     directory::NetworkDirectory, enrolment::split_enrolment_code, flags::NetworkArgument,
@@ -79,6 +80,16 @@ pub async fn run_admission_command(command: AdmissionCommand) -> anyhow::Result<
     Ok(ExitCode::SUCCESS)
 }
 
+/// The assertion of a command that starts a generation.
+#[derive(clap::Args)]
+pub struct ForceArgument {
+    /// Count silent peers as lost. If they are only partitioned or paused, they go on serving old values.
+    /// `--force=unknown-peers` asserts only that no range has moved to peers beyond a network partition
+    #[arg(long, value_name = "unknown-peers", num_args = 0..=1, require_equals = true)]
+    #[arg(default_value = "false", default_missing_value = "true", hide_default_value = true)]
+    force: Force,
+}
+
 /// The subcommands of `dorado network`.
 #[derive(Subcommand)]
 pub enum NetworkCommand {
@@ -112,9 +123,8 @@ pub enum NetworkCommand {
         /// Do not ask for confirmation
         #[arg(long)]
         yes: bool,
-        /// Count silent peers as lost. If they are only partitioned or paused, they go on serving old values
-        #[arg(long)]
-        force: bool,
+        #[command(flatten)]
+        force: ForceArgument,
         #[command(flatten)]
         network: OnlineNetwork,
     },
@@ -128,9 +138,8 @@ pub enum NetworkCommand {
         /// Do not ask for confirmation
         #[arg(long)]
         yes: bool,
-        /// Count silent peers as lost. If they are only partitioned or paused, they go on serving old values
-        #[arg(long)]
-        force: bool,
+        #[command(flatten)]
+        force: ForceArgument,
         #[command(flatten)]
         network: OnlineNetwork,
     },
@@ -220,19 +229,25 @@ async fn run_network_command(command: NetworkCommand) -> anyhow::Result<ExitCode
             let client = network.connect_to_peer().await?.with_force(force);
             closure::close_loss(&client, key.as_deref(), interval, !skip_merge, yes).await?;
         }
-        NetworkCommand::DeclareLost { key, bounds, yes, force, network } => {
+        NetworkCommand::DeclareLost {
+            key,
+            bounds,
+            yes,
+            force: ForceArgument { force },
+            network,
+        } => {
             let interval = bounds.create_interval()?;
-            let client = network.connect_to_peer().await?.with_force(force);
+            let client = network.connect_to_peer().await?.with_force_value(force.as_str());
             let remedy = loss::Remedy::DeclareLoss(key.as_deref());
             loss::start_generations(&network.resolve_directory()?, &client, remedy, interval, yes)
                 .await?;
         }
-        NetworkCommand::AcceptRestore { bounds, yes, force, network } => {
+        NetworkCommand::AcceptRestore { bounds, yes, force: ForceArgument { force }, network } => {
             let interval = bounds.create_interval()?;
-            let client = network.connect_to_peer().await?.with_force(force);
+            let client = network.connect_to_peer().await?.with_force_value(force.as_str());
             let (directory, remedy) = (network.resolve_directory()?, loss::Remedy::AcceptRestore);
             loss::start_generations(&directory, &client, remedy, interval.clone(), yes).await?;
-            archive::accept_archives(&client, &interval, force, yes).await?;
+            archive::accept_archives(&client, &interval, force == Force::SilentPeers, yes).await?;
         }
     }
     Ok(ExitCode::SUCCESS)

@@ -51,7 +51,8 @@ async fn range_without_holders_is_not_declared_lost_and_continues_from_its_spare
     output.assert_exit(1, "holders or spares answer with copies");
     let output = cluster.run_dorado(&format!("network accept-restore {flags}")).await;
     output.assert_exit(1, "may have moved to unknown peers");
-    cluster.run_dorado(&format!("network accept-restore --force {flags}")).await.assert_success();
+    let command = format!("network accept-restore --force=unknown-peers {flags}");
+    cluster.run_dorado(&command).await.assert_success();
     cluster.wait_for_repair(spare, &records).await;
     assert_contents(&cluster.create_client(spare), &records).await;
 }

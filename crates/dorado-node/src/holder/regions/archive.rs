@@ -12,14 +12,16 @@ use dorado_core::{Direction, Key, KeyInterval, Rectangle, archive::Archive, pack
 use dorado_storage::{Fragment, Row, RowView, Store, StoreError, WriteBatch};
 
 use super::{
-    RegionStore,
+    RegionState, RegionStore,
+    archiving::has_originals,
     migration::decode_archive,
     selection::{MAX_BATCH_BYTES, MAX_BATCH_ROW_COUNT},
 };
 use crate::rpc::{
     Outcome, Reply,
     messages::{
-        ArchivePage, ArchiveState, ArchivedRow, DiscardArchivedRows, ReadArchives, Refusal,
+        ArchivePage, ArchiveState, ArchivedRow, ArchivedWriteName, DiscardArchivedRows,
+        FindArchives, ReadArchives, Refusal,
     },
 };
 
@@ -28,7 +30,7 @@ pub(super) const ARCHIVE_RECORD_PREFIX: &[u8] = b"archive1/";
 const ROW_PREFIX: [u8; 1] = [0xFF];
 
 /// Rows in key order, and the key at which the next batch starts.
-type StoredRows = (Vec<(Key, Row)>, Option<Key>);
+pub(super) type StoredRows = (Vec<(Key, Row)>, Option<Key>);
 
 /// Returns the part of `interval` that precedes the archived rows.
 pub fn exclude_archived_rows(interval: &KeyInterval) -> KeyInterval {
@@ -200,14 +202,27 @@ impl RegionStore {
             .collect()
     }
 
-    /// Does the same, but fails while the copy of an archive waits for space.
-    pub fn find_archives(&self, interval: &KeyInterval) -> Result<Vec<ArchiveState>, Refusal> {
+    /// Does the same, but fails while an adoption waits for space, unless archives stand for the superseded rows.
+    /// A request with an empty interval waits for the adoption of its descriptors.
+    pub fn find_archives(&self, request: &FindArchives) -> Result<Vec<ArchiveState>, Refusal> {
         let state = self.state.read();
-        let rectangle = interval.clone().into();
-        if state.regions.find_overlapping(&rectangle).any(|piece| piece.value.is_superseded) {
+        let (mut archives, mut recorded) =
+            (self.list_archive_states(&request.interval)?, Vec::new());
+        for ArchiveState { archive, has_rows } in &mut archives {
+            if has_originals(&state.regions, archive) {
+                *has_rows = true;
+                recorded.push(archive.rectangle.clone());
+            }
+        }
+        let unrecorded = match request.interval.is_empty() {
+            true => request.descriptors.iter().map(|x| x.get_rectangle()).collect(),
+            false => Rectangle::from(request.interval.clone()).subtract_all(&recorded),
+        };
+        let mut regions = unrecorded.iter().flat_map(|part| state.regions.find_overlapping(part));
+        if regions.any(|piece| piece.value.is_superseded) {
             return Err(Refusal::Full);
         }
-        Ok(self.list_archive_states(interval)?)
+        Ok(archives)
     }
 
     /// Returns the pages of the archives that overlap `interval`, and the key from which they are incomplete.
@@ -216,7 +231,7 @@ impl RegionStore {
         ReadArchives { mut interval, has_data }: ReadArchives,
     ) -> Result<(Vec<ArchivePage>, Option<Key>), Refusal> {
         // A row that is released after the read of its record would look like a purged delete.
-        let _state = self.state.read();
+        let state = self.state.read();
         let mut archives = list_archives(&self.store)?;
         archives.sort_by_key(|archive| archive.rectangle.get_corner());
         let (mut pages, mut next_key) = (Vec::<ArchivePage>::new(), None);
@@ -229,7 +244,10 @@ impl RegionStore {
             if pages.iter().any(|page| page.rows.first().is_some_and(|row| row.key < part.start)) {
                 return Ok((pages, Some(part.start)));
             }
-            let (rows, end) = self.read_archived_rows(&archive, &part)?;
+            let (rows, end) = match has_originals(&state.regions, &archive) {
+                true => self.read_rows_with_originals(&archive, &part)?,
+                false => self.read_archived_rows(&archive, &part)?,
+            };
             next_key = end.or(next_key);
             interval.end = next_key.clone().or(interval.end);
             pages.push(create_page(archive, rows, has_data));
@@ -239,24 +257,51 @@ impl RegionStore {
 
     /// Deletes the entry and the fragments of each named write. A row may also have fragments of a write
     /// whose entries are on peers that have not returned.
+    /// A full store deletes as many as fit.
     pub fn handle_discard_archived_rows(&self, request: DiscardArchivedRows) -> Outcome<()> {
-        let _state = self.state.write();
+        let mut state = self.state.write();
+        let (mut names, mut batch_size) = (&request.0[..], request.0.len());
+        while let Some(batch) = names.chunks(batch_size.max(1)).next() {
+            match self.discard_archived_rows(&mut state, batch) {
+                Ok(()) => names = &names[batch.len()..],
+                Err(StoreError::Full(_)) if batch.len() > 1 => batch_size = batch.len() / 2,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(Reply { value: (), sequence: self.store.get_last_sequence() })
+    }
+
+    fn discard_archived_rows(
+        &self,
+        state: &mut RegionState,
+        names: &[ArchivedWriteName],
+    ) -> Result<(), StoreError> {
+        let mut changed_rectangles = Vec::new();
         let (mut batch, mut rows, mut removed_bytes) = (WriteBatch::default(), BTreeMap::new(), 0);
         for mut archive in list_archives(&self.store)? {
-            let previous = archive.clone();
-            for name in request.0.iter().filter(|name| {
-                name.generation == previous.generation && previous.rectangle.contains_key(&name.key)
+            let (previous, has_originals) =
+                (archive.clone(), has_originals(&state.regions, &archive));
+            let regions =
+                state.regions.find_overlapping(&archive.rectangle).filter(|_| has_originals);
+            changed_rectangles.extend(regions.map(|piece| piece.rectangle.clone()));
+            for name in names.iter().filter(|name| {
+                previous.accepts_release(name.generation, name.closed_generation)
+                    && previous.rectangle.contains_key(&name.key)
             }) {
-                let key = encode_key(&archive, &name.key);
-                let mut row: Row = match rows.remove(&key) {
-                    Some(row) => row,
-                    None => self.store.read_row(&key, |row| row.to_row())?.unwrap_or_default(),
-                };
-                removed_bytes += sum_fragment_bytes(&row);
-                row.entry.take_if(|entry| entry.version == name.version);
-                row.fragments.retain(|fragment| fragment.info.write_id != name.version.write_id);
-                removed_bytes -= sum_fragment_bytes(&row);
-                rows.insert(key, row);
+                let original_key = has_originals.then(|| name.key.clone());
+                for key in original_key.into_iter().chain([encode_key(&archive, &name.key)]) {
+                    let mut row: Row = match rows.remove(&key) {
+                        Some(row) => row,
+                        None => self.store.read_row(&key, |row| row.to_row())?.unwrap_or_default(),
+                    };
+                    let previous_bytes = sum_fragment_bytes(&row);
+                    row.entry.take_if(|entry| entry.version == name.version);
+                    row.fragments.retain(|x| x.info.write_id != name.version.write_id);
+                    if key != name.key {
+                        removed_bytes += previous_bytes - sum_fragment_bytes(&row);
+                    }
+                    rows.insert(key, row);
+                }
                 // The range's own generation has only the rows of `archive_sealed_tombstones`.
                 if name.generation < name.closed_generation {
                     archive
@@ -269,7 +314,11 @@ impl RegionStore {
         }
         rows.into_iter().for_each(|(key, row)| batch.put_row(key, row));
         self.write_archive_batch(batch, -removed_bytes)?;
-        Ok(Reply { value: (), sequence: self.store.get_last_sequence() })
+        for rectangle in changed_rectangles {
+            let held = state.regions.get_mut(&rectangle).expect("the region was just listed");
+            held.summary = self.summarize_rows(&rectangle, held.get_fragment_index())?;
+        }
+        Ok(())
     }
 }
 

@@ -3,7 +3,8 @@
 //!
 //! The archive's record is written after the rows and before the adoption, so an interrupted copy is
 //! repeated. A store without space for the copy deletes the originals of the rows that it has copied, and
-//! continues at the next attempt. Its region then no longer has every entry, and so loses its mark.
+//! continues at the next attempt. Its region then no longer has every entry, and so loses its mark. Meanwhile the
+//! remaining originals count as rows of the archive, so a merge needs no space on this peer.
 
 use std::{collections::BTreeMap, ops::ControlFlow};
 
@@ -20,8 +21,8 @@ use dorado_storage::{Fragment, Row, SpaceClass, StoreError, WriteBatch};
 use super::{
     HeldRegion, RegionState, RegionStore,
     archive::{
-        copy_row, encode_key, exclude_archived_rows, list_archives, load_archive, save_archive,
-        sum_fragment_bytes,
+        StoredRows, copy_row, encode_key, exclude_archived_rows, list_archives, load_archive,
+        save_archive, sum_fragment_bytes,
     },
     metadata::save_region,
 };
@@ -64,6 +65,18 @@ pub(super) fn list_superseded_parts<'a>(
     parts
 }
 
+/// Returns true if the region of `archive` still has the originals of rows that the archive lacks.
+pub(super) fn has_originals(regions: &RangeMap<HeldRegion>, archive: &Archive) -> bool {
+    let is_moving = |Piece { rectangle, value: HeldRegion { region, .. } }: &Piece<HeldRegion>| {
+        region.descriptor.get_generation() == archive.generation
+            && rectangle.contains_rectangle(&archive.rectangle)
+            && Region::list_marks(&archive.rectangle, [(rectangle, region)]).is_empty()
+    };
+    archive.copy_id.is_none()
+        && archive.next_generation > 0
+        && regions.find_overlapping(&archive.rectangle).any(is_moving)
+}
+
 /// Adds to the `archived` row what `row` has, and returns true if that has changed it.
 fn unite_rows(generation: u32, archived: &mut Row, row: Row) -> bool {
     let previous = (archived.entry, archived.fragments.len());
@@ -97,26 +110,69 @@ impl RegionStore {
         Ok(Archive { settled_counter, evidence, next_generation: part.next_generation, ..stored })
     }
 
-    /// Passes each row that `archive` is to have, with its archived row, to `visit` until that returns false.
+    /// Returns the archives whose originals may remain in `part`, because this peer has never had the entries of
+    /// its generation. Those rows would otherwise count as writes of that generation.
+    fn list_earlier_archives(&self, part: &SupersededPart) -> Result<Vec<Archive>, StoreError> {
+        let Piece { rectangle, value: HeldRegion { region, .. } } = part.previous;
+        let generation = region.descriptor.get_generation();
+        let marks = Region::list_marks(&part.rectangle, [(rectangle, region)]);
+        let is_synced = marks.iter().any(|(_, mark)| mark.get_generation() == generation);
+        let mut archives = list_archives(&self.store)?;
+        archives.retain(|x| !is_synced && x.generation < generation && x.copy_id.is_none());
+        archives.dedup_by_key(|archive| archive.generation);
+        Ok(archives)
+    }
+
+    fn read_archived_row(&self, archive: &Archive, key: &Key) -> Result<Row, StoreError> {
+        let row = self.store.read_row(&encode_key(archive, key), copy_row)?;
+        Ok(row.transpose()?.unwrap_or_default())
+    }
+
+    /// Passes each row of `part` that `archive` is to have, with its archived row, to `visit` until that returns false.
     fn visit_original_rows(
         &self,
+        part: &SupersededPart,
         archive: &Archive,
         mut visit: impl FnMut(Key, Row, Row) -> Result<bool, StoreError>,
     ) -> Result<(), StoreError> {
         let KeyInterval { start, end } = exclude_archived_rows(&archive.rectangle.interval);
-        let mut next_key = Some(start);
+        let (mut next_key, earlier_archives) = (Some(start), self.list_earlier_archives(part)?);
         while let Some(start) = next_key {
             let rows;
             (rows, next_key) =
                 self.read_stored_rows(archive, &KeyInterval { start, end: end.clone() }, 0)?;
             for (key, row) in rows {
-                let archived = self.store.read_row(&encode_key(archive, &key), copy_row)?;
-                if !visit(key, row, archived.transpose()?.unwrap_or_default())? {
+                let mut is_leftover = false;
+                for earlier in &earlier_archives {
+                    let mut archived = self.read_archived_row(earlier, &key)?;
+                    is_leftover |= archived.entry == row.entry
+                        && !unite_rows(earlier.generation, &mut archived, row.clone());
+                }
+                let archived = self.read_archived_row(archive, &key)?;
+                if !is_leftover && !visit(key, row, archived)? {
                     return Ok(());
                 }
             }
         }
         Ok(())
+    }
+
+    /// Reads a batch of the rows of `archive` in `interval`, each united with its original.
+    pub(super) fn read_rows_with_originals(
+        &self,
+        archive: &Archive,
+        interval: &KeyInterval,
+    ) -> Result<StoredRows, StoreError> {
+        let (archived, archived_end) = self.read_archived_rows(archive, interval)?;
+        let (originals, end) =
+            self.read_stored_rows(archive, &exclude_archived_rows(interval), 0)?;
+        let (mut rows, end) =
+            (BTreeMap::from_iter(archived), end.into_iter().chain(archived_end).min());
+        for (key, row) in originals {
+            unite_rows(archive.generation, rows.entry(key).or_default(), row);
+        }
+        rows.retain(|key, _| end.as_ref().is_none_or(|end| key < end));
+        Ok((rows.into_iter().collect(), end))
     }
 
     fn copy_to_archive(
@@ -151,7 +207,7 @@ impl RegionStore {
             archive.settled_counter = 0;
             archive.record_release(&part.rectangle.interval, part.next_generation);
         } else {
-            self.visit_original_rows(&archive, |key, row, archived| {
+            self.visit_original_rows(&part, &archive, |key, row, archived| {
                 has_rows = true;
                 self.copy_to_archive(&archive, &key, row, archived).map(|()| true)
             })?;
@@ -185,8 +241,7 @@ impl RegionStore {
                 self.save_archive_record(&archive)?;
                 archives.push(archive.clone());
             }
-            let archived = self.store.read_row(&encode_key(&archive, &key), copy_row)?;
-            self.copy_to_archive(&archive, &key, row, archived.transpose()?.unwrap_or_default())?;
+            self.copy_to_archive(&archive, &key, row, self.read_archived_row(&archive, &key)?)?;
         }
         Ok(Reply { value: (), sequence: self.store.get_last_sequence() })
     }
@@ -259,14 +314,17 @@ impl RegionStore {
         region.synced_mark = None;
         let archive = Archive { settled_counter: 0, ..self.describe_archive(&part)? };
         let mut batch = WriteBatch::default();
-        self.visit_original_rows(&archive, |key, row, mut archived| {
+        self.visit_original_rows(&part, &archive, |key, row, mut archived| {
             let is_archived = !unite_rows(archive.generation, &mut archived, row);
             if is_archived {
                 batch.put_row(key, Row::default());
             }
             Ok(is_archived)
         })?;
-        if batch.is_empty() {
+        if batch.is_empty()
+            && region == held.region
+            && list_archives(&self.store)?.contains(&archive)
+        {
             return Ok(());
         }
         save_archive(&mut batch, &archive);

@@ -80,9 +80,9 @@ fn accepted_spares_revive_no_key_after_their_merged_holders_have_failed() {
     });
 }
 
-/// The holders archive only the span of so many tombstones.
-#[test]
-fn span_of_purged_tombstones_outlasts_its_holders() {
+/// The holders archive only the span of so many tombstones. They then fail in pairs, each `delay` after the last
+/// one is replaced.
+fn assert_purged_span_outlasts_its_holders(delay: Duration) {
     run_outside_history(disable_spares(build_options(100_000)), async |cluster| {
         let (holders, others) = archive_range(cluster).await;
         merge_and_close(cluster, others[0], 1).await;
@@ -95,12 +95,24 @@ fn span_of_purged_tombstones_outlasts_its_holders() {
         let counter = cluster.run_request(others[0], "delete", delete).await.unwrap();
         wait_until(cluster, "a purge", || get_descriptor(cluster).counters.purged >= counter).await;
         let added = Vec::from_iter((0..14).map(|_| cluster.add_peer(Default::default())));
+        cluster.sleep(4 * FAILURE_TIMEOUT).await;
         for pair in others.chunks(2) {
-            cluster.sleep(STEP_TIMEOUT / 2).await;
+            wait_until_stable(cluster).await;
+            cluster.sleep(delay).await;
             kill_peers(cluster, pair);
         }
         late_returns::return_and_merge(cluster, &holders, added[0]).await;
         assert_values(cluster, added[0], &[("before", None), ("deleted/old", Some("before"))])
             .await;
     });
+}
+
+#[test]
+fn span_of_purged_tombstones_outlasts_its_holders() {
+    assert_purged_span_outlasts_its_holders(STEP_TIMEOUT / 2);
+}
+
+#[test]
+fn span_of_purged_tombstones_outlasts_holders_that_fail_as_fast_as_they_are_replaced() {
+    assert_purged_span_outlasts_its_holders(Duration::ZERO);
 }

@@ -107,6 +107,71 @@ fn accepted_spares_revive_no_key_after_their_holders_have_been_merged() {
     });
 }
 
+/// The operator's peer may not know the peers with backups, as after a start with a new disk.
+#[test]
+fn backups_that_a_declaration_has_missed_are_accepted_afterwards() {
+    run_outside_history(disable_spares(build_options(1000)), async |cluster| {
+        let (holders, others) = start_range(cluster, 28).await;
+        cluster.sleep(4 * FAILURE_TIMEOUT).await;
+        let backups =
+            Vec::from_iter(holders.iter().map(|&x| (x, cluster.back_up_files(x).unwrap())));
+        backups.into_iter().for_each(|(peer, files)| assert!(cluster.restore_files(peer, files)));
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        declare_loss(cluster, others[0], 1, true).await;
+        return_and_merge(cluster, &holders, others[0]).await;
+        assert!(read_value(cluster, others[0], "before").await.is_err());
+        accept_archives(cluster, others[0]).await;
+        merge_and_close(cluster, others[0], 1).await;
+        assert_values(cluster, others[0], &[("before", Some("before"))]).await;
+    });
+}
+
+/// The spares learn of both declarations before they delete their rows.
+#[test]
+fn rows_of_outdated_spares_count_as_no_writes_of_the_next_generation() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let [spares, _, added] = declare_loss_with_outdated_spares(cluster).await;
+        let peer = cluster.add_peer(Default::default());
+        let fault = block_placement(cluster, peer);
+        wait_until_ready(cluster, peer).await;
+        assert!(read_value(cluster, peer, "before").await.is_err());
+        kill_peers(cluster, &added);
+        cluster.get_network().remove_fault(fault);
+        start_peers(cluster, &spares);
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        declare_loss(cluster, peer, 2, true).await;
+        return_and_merge(cluster, &added, peer).await;
+        merge_and_close(cluster, peer, 2).await;
+        assert_values(cluster, peer, &LAST_VALUES.map(|(key, _)| (key, None))).await;
+    });
+}
+
+/// The first merge has released the deletes, and no running peer knows that.
+#[test]
+fn accepted_spares_revive_no_key_that_an_absent_generation_has_merged() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let [spares, holders, added] = declare_loss_with_outdated_spares(cluster).await;
+        return_and_merge(cluster, &holders, added[0]).await;
+        merge_and_close(cluster, added[0], 1).await;
+        let peer = cluster.add_peer(Default::default());
+        let fault = block_placement(cluster, peer);
+        wait_until_ready(cluster, peer).await;
+        assert_values(cluster, peer, &LAST_VALUES).await;
+        let absent = [holders, added].concat();
+        kill_peers(cluster, &absent);
+        cluster.get_network().remove_fault(fault);
+        start_peers(cluster, &spares);
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        declare_loss(cluster, peer, 2, true).await;
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        accept_archives(cluster, peer).await;
+        merge_and_close(cluster, peer, 2).await;
+        return_and_merge(cluster, &absent, peer).await;
+        assert_values(cluster, peer, &LAST_VALUES).await;
+        assert_values(cluster, peer, &[("deleted/old", None)]).await;
+    });
+}
+
 #[test]
 fn holders_that_return_after_an_accepted_restore_are_merged() {
     run_outside_history(build_options(1000), async |cluster| {
@@ -120,9 +185,28 @@ fn holders_that_return_after_an_accepted_restore_are_merged() {
     });
 }
 
-/// The survivors have 5 fragments of the value, and the holders that return have 9.
+/// A mirror keeps a row only if a scan names a loss that it has not seen before.
 #[test]
-fn value_that_a_closure_has_given_up_returns_with_its_tenth_fragment() {
+fn late_retraction_of_an_accepted_value_is_a_new_closed_loss() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let [spares, holders, added] = stop_range_with_outdated_spares(cluster).await;
+        start_peers(cluster, &spares);
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        accept_restore(cluster, spares[0], 1).await;
+        let known_losses = get_descriptor(cluster).closed_losses.clone();
+        return_and_merge(cluster, &holders[..5], added[0]).await;
+        assert_values(cluster, added[0], &[("overwritten", None)]).await;
+        let is_new = |loss: &ClosedLoss| {
+            loss.interval.contains_key(b"overwritten")
+                && known_losses.iter().all(|known| known.unix_time_s < loss.unix_time_s)
+        };
+        assert!(get_descriptor(cluster).closed_losses.iter().any(is_new));
+    });
+}
+
+/// Only the `survivor_count` holders of an accepted restore have fragments of a value. The others return after the
+/// closure, and after the import of `backup`.
+fn assert_closed_value_returns(survivor_count: usize, backup: Option<&'static str>) {
     run_outside_history(build_options(1000), async |cluster| {
         let (holders, spares) = start_range(cluster, 28).await;
         wait_for_spare_count(cluster, 14).await;
@@ -130,7 +214,7 @@ fn value_that_a_closure_has_given_up_returns_with_its_tenth_fragment() {
         kill_peers(cluster, &spares);
         write_value(cluster, holders[0], "before", Some("after")).await;
         cluster.sleep(FAILURE_TIMEOUT / 2).await;
-        kill_peers(cluster, &holders[5..]);
+        kill_peers(cluster, &holders[survivor_count..]);
         cluster.sleep(4 * FAILURE_TIMEOUT).await;
         start_peers(cluster, &spares);
         cluster.sleep(20 * FAILURE_TIMEOUT).await;
@@ -138,10 +222,23 @@ fn value_that_a_closure_has_given_up_returns_with_its_tenth_fragment() {
         assert!(read_value(cluster, holders[0], "before").await.is_err());
         merge_and_close(cluster, holders[0], 1).await;
         assert_values(cluster, holders[0], &[("before", None)]).await;
+        if let Some(value) = backup {
+            import_backup(cluster, holders[0], "before", value).await;
+        }
 
-        return_and_merge(cluster, &holders[5..], holders[0]).await;
+        return_and_merge(cluster, &holders[survivor_count..], holders[0]).await;
         assert_values(cluster, holders[0], &[("before", Some("after"))]).await;
     });
+}
+
+#[test]
+fn value_that_a_closure_has_given_up_returns_with_its_tenth_fragment() {
+    assert_closed_value_returns(5, None);
+}
+
+#[test]
+fn value_that_a_closure_has_given_up_replaces_an_imported_backup() {
+    assert_closed_value_returns(8, Some("before"));
 }
 
 #[test]
