@@ -11,5 +11,6 @@ group lacks the partitions that reach further.
 
 **Test.** `partitions_that_have_split_at_different_keys_are_closed_one_by_one`.
 
-**Open.** On 45 real peers with uplinks of 1.5 Mbit/s, `close-loss` exceeded the tester's timeout of 100 s in three runs. With a longer timeout it closed the loss
-and the scan was complete, but it took 112 s, and exited with 1 because one peer did not answer while the merged writes were released. That is not traced.
+**Speed.** On 45 real peers with uplinks of 1.5 Mbit/s, `close-loss` then took 98 to over 112 s, around the tester's timeout of 100 s. Once it exited with 1, because a peer
+did not answer a release in time. The release sent the names of all merged writes to every peer with an archive, and first read each key in a request of its own.
+It now sends a peer only the names within its archives, and reads pages. With both changes it took 45 s. Each figure is from one run.
