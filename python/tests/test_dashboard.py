@@ -8,59 +8,18 @@ import urllib.request
 from urllib.parse import parse_qsl, urlsplit
 
 import pytest
+from dashboard_page import (
+    list_gaps,
+    open_dashboard,
+    override_members,
+    scan_station,
+    select_day,
+    write_day,
+)
 from playwright.sync_api import Page, Route, expect
 
-from browser import start_browser
-from local_cluster import LONG_TIMEOUT_SECONDS, LocalCluster, run_dorado
-from synthetic_readings import encode_reading, format_key, generate_readings, write_records
-
-expect.set_options(timeout=LONG_TIMEOUT_SECONDS * 1000)
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with start_browser() as browser:
-        yield browser
-
-
-@pytest.fixture
-def page(browser):
-    """A page that must have no script error and no violation of its security policy."""
-    page, errors = browser.new_page(), []
-    page.set_default_timeout(LONG_TIMEOUT_SECONDS * 1000)
-    page.on("pageerror", errors.append)
-    page.on(
-        "console", lambda message: "Security Policy" in message.text and errors.append(message.text)
-    )
-    yield page
-    page.unroute_all(behavior="ignoreErrors")
-    page.close()
-    assert errors == []
-
-
-def open_dashboard(page, cluster):
-    return page.goto(run_dorado("dashboard", "--data-dir", cluster.peers[0]["data_dir"]).strip())
-
-
-def scan_station(page, station):
-    page.fill("#station", station)
-    page.click("button")
-    expect(page.locator("#scan-result")).to_contain_text(f"scan of {station} at")
-    return page.text_content("#scan-result")
-
-
-def list_gaps(page, kind):
-    """Returns the start and end of each gap of `kind`, in Unix seconds."""
-    script = "marks => marks.map(mark => [mark.dataset.start / 1000, mark.dataset.end / 1000])"
-    return sorted(map(tuple, page.eval_on_selector_all(f"#plot .gap.{kind}", script)))
-
-
-def write_day(cluster, station, is_offline=lambda index: False):
-    """Writes a reading every 5 minutes from 25 hours ago to 1 hour ahead, and returns the times."""
-    times = [int(time.time()) - 25 * 3600 + 300 * index for index in range(26 * 12)]
-    stored = [time for index, time in enumerate(times) if not is_offline(index)]
-    write_records(cluster, generate_readings(station, stored))
-    return times
+from local_cluster import LocalCluster, run_dorado, wait_until
+from synthetic_readings import encode_reading, format_key, write_records
 
 
 def test_page_shows_the_peer_and_uses_only_its_origin(page, cluster):
@@ -120,6 +79,8 @@ def test_text_that_looks_like_html_stays_text(page, cluster):
         route.fulfill(json=overview)
 
     page.route("**/v1/overview*", replace_positions)
+    sampled_range = {"keys": {"start": f"{station}/2", "end": None}, "value_bytes": 1}
+    override_members(page, "network", {"sampled_ranges": [sampled_range]})
     open_dashboard(page, cluster)
     assert "1 reading." in scan_station(page, station)
     expect(page.locator("#field option")).to_have_text([label])
@@ -228,6 +189,8 @@ def test_failed_scan_is_repeated_when_the_peer_is_reachable_again(page, cluster)
     write_day(cluster, "recovering", lambda index: False)
     # With a constant time, the periodic rescan is never due.
     page.clock.set_fixed_time(time.time())
+    # Nor is a second request for the network's totals.
+    override_members(page, "network", {"unreadable_range_count": 0})
     open_dashboard(page, cluster)
     expect(page.locator("#health-title")).to_have_text("Healthy")
     page.route("**/v1/**", lambda route: route.abort())
@@ -369,9 +332,7 @@ def test_old_period_is_usable_by_keyboard_and_survives_a_reload(
         [(format_key("old", time), value) for time, value in zip(times, values, strict=True)],
     )
     open_dashboard(page, cluster)
-    page.select_option("#period", "dates")
-    for selector in ["#first-date", "#last-date"]:
-        page.fill(selector, "1990-01-01")
+    select_day(page, "1990-01-01")
     assert "7 readings" in scan_station(page, "old")
     page.select_option("#field", "rh[%]")
     page.reload()
@@ -429,3 +390,76 @@ def test_value_at_the_limit_of_floats_is_plotted(page, cluster, value):
     open_dashboard(page, cluster)
     scan_station(page, station)
     assert "NaN" not in page.get_attribute("#plot .curve", "d")
+
+
+@pytest.mark.parametrize("suffix", ["”", "%C2%A0", "%E2%80%8B%20"])
+def test_characters_copied_after_the_token_are_ignored(page, cluster, suffix):
+    page.goto(f"http://{cluster.peers[0]['api']}/dashboard/#token={cluster.token}{suffix}")
+    expect(page.locator("#freshness")).to_have_text("Live")
+
+
+def test_invalid_character_in_the_token_is_named(page, cluster):
+    page.goto(f"http://{cluster.peers[0]['api']}/dashboard/#token=abc…def")
+    expect(page.locator("#health-title")).to_have_text("Token required")
+    expect(page.locator("#health-detail")).to_contain_text('the character "…"')
+
+
+@pytest.mark.parametrize(
+    ("hours", "gap_hours"),
+    [
+        (range(-144, 144, 8), []),
+        (range(-144, 144, 24), []),
+        (range(-139, 144, 48), []),
+        ([4, 12, 20], []),
+        ([1, 2, 23], [(2, 23)]),
+        ([*range(-30, 0), 12, *range(30, 60)], [(0, 12), (12, 24)]),
+    ],
+)
+def test_gaps_between_few_readings_follow_the_rate_of_the_station(page, cluster, hours, gap_hours):
+    station, start = f"few-{hours[0]}-{len(hours)}", 631152000
+    value = encode_reading({"temp": 1})
+    write_records(cluster, [(format_key(station, start + 3600 * hour), value) for hour in hours])
+    open_dashboard(page, cluster)
+    select_day(page, "1990-01-01")
+    expected = [(start + 3600 * first, start + 3600 * last) for first, last in gap_hours]
+
+    def has_expected_gaps():
+        is_complete = scan_station(page, station).startswith("Complete scan")
+        return is_complete and list_gaps(page, "silent") == expected
+
+    wait_until(f"the gaps are {expected}", has_expected_gaps)
+
+
+def test_plot_never_differs_from_the_form(page, cluster):
+    value = encode_reading({"temp": 1})
+    write_records(cluster, [(format_key("days", 631152000 + 86_400 * n), value) for n in range(3)])
+    open_dashboard(page, cluster)
+    select_day(page, "1990-01-01")
+    assert ": 1 reading." in scan_station(page, "days")
+    page.fill("#last-date", "1990-01-03")
+    expect(page.locator("#scan-result")).to_contain_text(": 3 readings.")
+    page.fill("#last-date", "")
+    expect(page.locator("#scan-result")).to_contain_text("Enter a first and a last date")
+    expect(page.locator("#plot .curve")).to_have_count(0)
+    page.fill("#last-date", "1990-01-02")
+    expect(page.locator("#scan-result")).to_contain_text(": 2 readings.")
+    page.fill("#station", "nights")
+    expect(page.locator("#plot .curve")).to_have_count(0)
+
+
+def test_slower_rescan_during_a_repair_is_announced(page, cluster):
+    def set_degraded(route):
+        overview = route.fetch().json()
+        overview["status"]["degraded_range_count"] = 1
+        route.fulfill(json=overview)
+
+    now, value = time.time(), encode_reading({"temp": 1})
+    write_records(cluster, [(format_key("repairing", now - 120), value)])
+    page.clock.set_fixed_time(now)
+    page.route("**/v1/overview*", set_degraded)
+    open_dashboard(page, cluster)
+    assert ": 1 reading." in scan_station(page, "repairing")
+    expect(page.locator("#station-card")).to_contain_text("every 5 min, as this peer has ranges to")
+    write_records(cluster, [(format_key("repairing", now - 60), value)])
+    page.clock.set_fixed_time(now + 301)
+    expect(page.locator("#scan-result")).to_contain_text(": 2 readings.")

@@ -52,6 +52,18 @@ pub struct NetworkHealth {
     pub lost_intervals: Vec<KeyBounds>,
     /// The keys of the first 8 full ranges.
     pub full_intervals: Vec<KeyBounds>,
+    /// A uniform sample of up to 64 of the ranges that have a live holder, in key order.
+    #[serde(default)]
+    pub sampled_ranges: Vec<RangeSize>,
+}
+
+/// The size of a range.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RangeSize {
+    /// Its keys. Each bound is truncated to 48 characters.
+    pub keys: KeyBounds,
+    /// The total length of its values.
+    pub value_bytes: u64,
 }
 
 /// An interval of keys.

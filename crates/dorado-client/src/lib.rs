@@ -49,7 +49,7 @@ pub use diagnosis::{Diagnosis, PeerProbe, UploadRefusal};
 pub use digest::IntervalDigest;
 pub use error::ClientError;
 pub use files::{ClusterFile, ClusterPeer, PeerFile};
-pub use health::{KeyBounds, NetworkHealth};
+pub use health::{KeyBounds, NetworkHealth, RangeSize};
 pub use jiff::Timestamp;
 pub use peers::{ListedPeer, PeerPage};
 pub use query::ReadingsQuery;

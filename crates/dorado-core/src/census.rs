@@ -13,13 +13,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Contact, KeyInterval, PeerId,
+    data_sample::DataSample,
     horizon::{MAX_ID_DISTANCE, compute_id_distance},
     routing_table::{PeerRecord, RoutingTable},
 };
 
-/// The releases and the intervals that a census lists.
+/// The releases that a census lists.
 const MAX_RELEASE_COUNT: usize = 8;
-const MAX_INTERVAL_COUNT: usize = 8;
+/// The intervals that a [`RangeSample`] lists.
+pub const MAX_INTERVAL_COUNT: usize = 8;
 
 /// A number of ranges, and the keys of the first few.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +87,8 @@ pub struct Census {
     pub lost_ranges: RangeSample,
     /// Those that refuse puts, because too many of their holders are full.
     pub full_ranges: RangeSample,
+    /// Some of the ranges that have a live holder, with their sizes.
+    pub data_sample: DataSample,
 }
 
 impl Census {
@@ -125,6 +129,7 @@ impl Census {
         self.unreadable_ranges.merge(other.unreadable_ranges);
         self.lost_ranges.merge(other.lost_ranges);
         self.full_ranges.merge(other.full_ranges);
+        self.data_sample.merge(other.data_sample);
         for (release, count) in other.releases {
             let total = self.releases.entry(release).or_default();
             *total = total.saturating_add(count);

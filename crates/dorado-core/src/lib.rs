@@ -6,6 +6,7 @@ pub mod batch_hash;
 pub mod block_schedule;
 pub mod census;
 pub mod coverage;
+pub mod data_sample;
 pub mod descriptor;
 pub mod descriptor_versions;
 pub mod digest_changes;

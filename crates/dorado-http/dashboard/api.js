@@ -16,13 +16,16 @@ export class ApiError extends Error {
 export function storeToken() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
   if (token === null) return;
-  sessionStorage.setItem("token", token);
+  // A token is printable ASCII, so other characters around it come from the text that it was copied from.
+  sessionStorage.setItem("token", token.replace(/^[^!-~]+|[^!-~]+$/g, ""));
   history.replaceState(null, "", location.pathname);
 }
 
 async function sendRequest(route, parameters, signal) {
   const token = sessionStorage.getItem("token");
   if (!token) throw new ApiError(401, "the address has no token");
+  const invalidCharacter = /[^!-~]/u.exec(token)?.[0];
+  if (invalidCharacter) throw new ApiError(401, `a token cannot contain the character "${invalidCharacter}"`);
   const response = await fetch(`../v1/${route}?${new URLSearchParams(parameters)}`, {
     headers: { Authorization: `Bearer ${token}` },
     cache: "no-store",

@@ -19,9 +19,9 @@ function countLivePeers(peers) {
   return peers.every((peer) => peer.weight === 1) ? count : Number(count.toPrecision(2));
 }
 
-/** Returns the most severe condition of the peer. */
-export function assessHealth(overview) {
-  const [level, title, detail] = findCondition(overview);
+/** Returns the most severe condition of the peer and of the `network`, which may be null. */
+export function assessHealth(overview, network) {
+  const [level, title, detail] = addNetworkCondition(findCondition(overview), overview.status.joined ? network : null);
   const failure = overview.status.last_store_failure;
   if (!failure) return { level, title, detail };
   return {
@@ -29,6 +29,15 @@ export function assessHealth(overview) {
     title: level === "good" ? "Disk error" : title,
     detail: `${detail} Since this peer started, its store has failed: ${failure}`,
   };
+}
+
+function addNetworkCondition([level, title, detail], network) {
+  if (level === "critical" || !network) return [level, title, detail];
+  const describeShare = (count) => `${formatCount(count)} of the network's ${formatQuantity(network.range_count, "range")}`;
+  const { unreadable_range_count: unreadableCount, lost_range_count: lostCount } = network;
+  if (unreadableCount > 0) return ["critical", "Data unreadable", `${describeShare(unreadableCount)} cannot be read. ${detail}`];
+  if (lostCount > 0) return ["critical", "Data lost", `A loss is open in ${describeShare(lostCount)}. ${detail}`];
+  return [level, title, detail];
 }
 
 function findCondition({ status, ranges, peers, revoked, full }) {

@@ -1,11 +1,13 @@
 // Polls the peer while the page is visible, and marks the display whenever it is not current.
 
 import { ApiError, fetchJson, storeToken } from "./api.js";
+import { renderDistribution } from "./distribution.js";
 import { formatClock, formatDuration, getElement, setText } from "./dom.js";
 import { assessHealth, renderFragments, renderTiles } from "./health.js";
 import { recordSample, renderHistory } from "./history.js";
-import { refreshMap } from "./map.js";
-import { refreshNetwork } from "./network.js";
+import { refreshMap, resizeMap } from "./map.js";
+import { networkHealth, refreshNetwork } from "./network.js";
+import { recordAvailability, recordFailedPoll } from "./reload.js";
 import { chooseProbes, departures, recordDepartures, recordLoads, renderRing } from "./ring.js";
 import { refreshStation, renderStation } from "./station.js";
 
@@ -17,8 +19,6 @@ let overview = null;
 let overviewTime = 0;
 /** The error of the last poll, or null if it succeeded. */
 let pollError = null;
-/** False if the last poll failed, or found a problem. */
-let wasHealthy = true;
 
 function describeConnection() {
   const lastUpdate = overview ? ` The figures below are from ${formatClock(overviewTime)}.` : "";
@@ -37,7 +37,7 @@ function describeConnection() {
   if (Date.now() - overviewTime > STALE_AGE_MS) {
     return { state: "stale", title: "Out of date", detail: `Waiting for the peer.${lastUpdate}` };
   }
-  return { state: "live", ...assessHealth(overview) };
+  return { state: "live", ...assessHealth(overview, networkHealth) };
 }
 
 function renderConnection() {
@@ -56,11 +56,12 @@ function renderPage() {
   if (!overview) return;
   setText("peer-id", `peer ${overview.status.peer_id}`);
   renderTiles(overview, departures.size);
-  renderRing(overview);
+  renderRing(overview, networkHealth);
+  renderDistribution(networkHealth);
   renderFragments(overview.ranges);
   renderHistory(overview);
   renderStation();
-  refreshMap(overview);
+  resizeMap();
 }
 
 async function pollPeer() {
@@ -68,16 +69,17 @@ async function pollPeer() {
   try {
     overview = await fetchJson("overview", { probe: probedIds.join(",") });
   } catch (error) {
-    [pollError, wasHealthy] = [error, false];
+    pollError = error;
+    recordFailedPoll();
     return;
   }
   [overviewTime, pollError] = [Date.now(), null];
   recordSample(overview.status, overviewTime);
   recordLoads(overview, probedIds);
   recordDepartures(overview);
-  const isHealthy = assessHealth(overview).level === "good";
-  refreshStation(overview, isHealthy && !wasHealthy);
-  wasHealthy = isHealthy;
+  recordAvailability(overview, networkHealth);
+  refreshStation(overview);
+  refreshMap(overview);
   refreshNetwork();
 }
 

@@ -1,16 +1,18 @@
 // Plots the registered stations by their coordinates, with their latest values.
 
 import { fetchJson } from "./api.js";
-import { createHtml, createLabel, createLine, createSvg, createTooltip, formatQuantity, getElement, roundUpStep, setText } from "./dom.js";
+import { createHtml, createLabel, createLine, formatQuantity, getElement, roundUpStep, setText } from "./dom.js";
+import { renderMarks } from "./marks.js";
 import { formatTime, formatValue } from "./plot.js";
-import { selectStation } from "./station.js";
+import { describeReload, getAvailability, isReloadDue } from "./reload.js";
+import { compareKeys } from "./ring.js";
 
 const WORLD = "-180,-90,180,90";
 const TIMEOUT_MS = 120_000;
 const PAGE_STATION_COUNT = 10_000;
 /** The values of more stations cost the peer too much to be loaded unasked. */
 const MAX_AUTOMATIC_COUNT = 500;
-const MAX_LABEL_COUNT = 60;
+const RELOAD_INTERVAL_MS = 300_000;
 /** An older value is drawn hollow. */
 const MAX_CURRENT_AGE_MS = 3 * 3_600_000;
 const MARGIN = 36;
@@ -18,7 +20,9 @@ const MARGIN = 36;
 const fieldSelect = getElement("map-field");
 let stations = [];
 let readings = new Map();
-let [hasStarted, renderedWidth] = [false, 0];
+/** The last load, as `reload.js` describes it, with `hasValues` and the `missing` intervals of keys. */
+let load = null;
+let [isLoading, renderedWidth] = [false, 0];
 
 function setResult(text, level) {
   setText("map-result", text);
@@ -35,25 +39,32 @@ async function fetchStations() {
 }
 
 async function loadMap(isRequested) {
-  const button = getElement("map-update");
-  button.disabled = true;
+  const [button, availability] = [getElement("map-update"), getAvailability()];
+  let [hasValues, missing] = [false, []];
+  button.disabled = isLoading = true;
   try {
     const [found, answers] = await fetchStations();
-    const hasValues = found.length > 0 && (isRequested || found.length <= MAX_AUTOMATIC_COUNT);
+    // An unreadable part of the registry does not remove the stations that were found earlier.
+    const earlier = answers.every((page) => page.complete) ? [] : stations;
+    const known = [...new Map([...earlier, ...found].map((entry) => [entry.station, entry])).values()];
+    hasValues = found.length > 0 && (isRequested || found.length <= MAX_AUTOMATIC_COUNT);
     const answer = hasValues ? await fetchJson("readings", { bbox: WORLD, latest: true, units: "metric" }, TIMEOUT_MS) : null;
     if (answer) answers.push(answer);
-    [stations, readings] = [found, new Map(answer?.readings.map((row) => [row.station, row]))];
-    const count = `${formatQuantity(found.length, "station")} with coordinates at ${formatTime(Date.now())}.`;
-    const gap = answers.flatMap((part) => part.missing)[0];
-    if (gap) setResult(`Incomplete: stations or values may be missing (${gap.reason}). ${count}`, "critical");
+    [stations, readings] = [known, new Map(answer?.readings.map((row) => [row.station, row]))];
+    missing = answers.flatMap((part) => part.missing);
+    const count = `${formatQuantity(stations.length, "station")} with coordinates at ${formatTime(Date.now())}.`;
+    if (missing.length > 0) setResult(`Incomplete: stations or values may be missing (${missing[0].reason}). ${count}`, "critical");
     else if (answers.some((part) => part.closed_losses?.length)) setResult(`${count} A closed loss may have removed some.`, "warning");
     else if (found.length === 0) setResult("No station has coordinates. Set them with “dorado station set”.", "unknown");
     else setResult(hasValues ? count : `${count} “Update” loads their values.`, "unknown");
   } catch (error) {
-    [stations, readings] = [[], new Map()];
+    [readings, missing] = [new Map(), [{ start: "", end: null }]];
     setResult(`The stations could not be loaded: ${error.message}.`, "critical");
   }
-  button.disabled = false;
+  const isLarge = stations.length > MAX_AUTOMATIC_COUNT;
+  load = { availability, endTime: Date.now(), isComplete: missing.length === 0, isLarge, hasValues, missing };
+  button.disabled = isLoading = false;
+  setText("map-reload", describeReload(load, RELOAD_INTERVAL_MS));
   renderFields();
   renderMap();
 }
@@ -87,12 +98,23 @@ function createGrid(origin, scale, length, createLineAt) {
 
 const formatDegrees = (degrees, positive, negative) => `${Number(Math.abs(degrees).toFixed(4))}°${degrees < 0 ? negative : positive}`;
 
+/** Returns the value of `field` in the station's latest reading, and a text that has it or says why there is none. */
+function describeStation({ station, name }, field) {
+  const row = readings.get(station);
+  // "0" is the character after "/".
+  const overlapsStation = ({ start, end }) => compareKeys(start, `${station}0`) < 0 && (end === null || compareKeys(end, `${station}/`) > 0);
+  const isUnreadable = !row && load.missing.some(overlapsStation);
+  const [value, time] = [Number.isFinite(row?.[field]) ? row[field] : null, Date.parse(row?.time)];
+  const valueText = row ? `${value === null ? `no ${field || "number"}` : formatValue(value, field)} at ${formatTime(time)}`
+    : isUnreadable ? "could not be read" : load.hasValues ? "no readings" : "value not loaded";
+  const isCurrent = value !== null && Date.now() - time < MAX_CURRENT_AGE_MS;
+  return { station, value, isCurrent, isUnreadable, text: `${station}${name ? ` (${name})` : ""}: ${valueText}` };
+}
+
 function renderMap() {
   const svg = getElement("map");
-  svg.replaceChildren();
-  svg.toggleAttribute("hidden", stations.length === 0);
-  setText("map-scale", "");
-  if (stations.length === 0) return;
+  getElement("map-figure").hidden = stations.length === 0;
+  if (stations.length === 0) return renderMarks([], []);
   const [width, height, field, west] = [svg.clientWidth, svg.clientHeight, fieldSelect.value, findWesternLongitude()];
   const unwrap = (longitude) => (longitude < west ? longitude + 360 : longitude);
   const [, east] = findBounds(stations.map(({ longitude }) => unwrap(longitude)));
@@ -101,42 +123,30 @@ function renderMap() {
   const scaleY = Math.min((height - 2 * MARGIN) / Math.max(north - south, 0.1), (width - 2 * MARGIN) / Math.max((east - west) * aspect, 0.1));
   const scaleX = scaleY * aspect;
   const [left, top] = [(west + east - width / scaleX) / 2, (south + north + height / scaleY) / 2];
-  svg.append(
+  const grid = [
     ...createGrid(left, scaleX, width, (x, degrees) =>
       [createLine(x, 0, x, height - 16), createLabel(x, height - 3, formatDegrees(degrees - 360 * Math.round(degrees / 360), "E", "W"))]),
     ...createGrid(top, -scaleY, height - 16, (y, degrees) =>
       (Math.abs(degrees) > 90 ? [] : [createLine(0, y, width, y), createLabel(0, y - 3, formatDegrees(degrees, "N", "S"), "start")])),
-  );
-  const [low, high] = findBounds([...readings.values()].map((row) => row[field]).filter(Number.isFinite));
-  if (low <= high) setText("map-scale", `${formatValue(low, field)} (blue) to ${formatValue(high, field)} (red)`);
-  for (const { station, name, latitude, longitude } of stations) {
-    const [x, y, row] = [(unwrap(longitude) - left) * scaleX, (top - latitude) * scaleY, readings.get(station)];
-    const value = Number.isFinite(row?.[field]) ? row[field] : null;
-    const isCurrent = value !== null && Date.now() - Date.parse(row.time) < MAX_CURRENT_AGE_MS;
-    const color = value === null ? "gray" : `hsl(${220 - (220 * (value - low)) / (high - low || 1)} 70% 50%)`;
-    const valueText = value === null ? "no value shown" : `${formatValue(value, field)} at ${formatTime(Date.parse(row.time))}`;
-    const text = `${station}${name ? ` (${name})` : ""}: ${valueText}`;
-    const paint = { fill: isCurrent ? color : "transparent", stroke: color, "stroke-width": 1.5 };
-    const radius = stations.length > MAX_AUTOMATIC_COUNT ? 2.5 : 6;
-    const mark = createSvg("circle", { cx: x, cy: y, r: radius, ...paint, tabindex: 0, role: "button", "aria-label": text }, createTooltip(text));
-    mark.onfocus = mark.onpointerenter = () => setText("map-value", text);
-    mark.onclick = () => selectStation(station);
-    mark.onkeydown = (event) => void (event.key === "Enter" && selectStation(station));
-    svg.append(mark);
-    if (isCurrent && stations.length <= MAX_LABEL_COUNT) svg.append(createLabel(x, y - 10, String(Number(value.toFixed(1))), "middle", "value"));
-  }
+  ];
+  const points = stations.map((entry) =>
+    ({ x: (unwrap(entry.longitude) - left) * scaleX, y: (top - entry.latitude) * scaleY, ...describeStation(entry, field) }));
+  const [low, high] = findBounds(points.map(({ value }) => value).filter(Number.isFinite));
+  setText("map-scale", low <= high ? `${formatValue(low, field)} (blue) to ${formatValue(high, field)} (red)` : "");
+  renderMarks(grid, points, (value) => `hsl(${220 - (220 * (value - low)) / (high - low || 1)} 70% 50%)`);
 }
 
-/** Loads the map once the peer is ready, and redraws it if its width has changed. */
-export function refreshMap({ status }) {
+/** Redraws the map if its width has changed. */
+export function resizeMap() {
   const width = getElement("map-card").clientWidth;
-  if (!hasStarted && status.ready) {
-    hasStarted = true;
-    loadMap(false);
-  } else if (width !== renderedWidth) {
-    renderMap();
-  }
+  if (width !== renderedWidth) renderMap();
   renderedWidth = width;
+}
+
+/** Loads the map once the peer is ready, and keeps it current. */
+export function refreshMap({ status }) {
+  if (load) setText("map-reload", describeReload(load, RELOAD_INTERVAL_MS));
+  if (!isLoading && (load ? isReloadDue(load, RELOAD_INTERVAL_MS) : status.ready)) loadMap(load?.hasValues && load.isLarge);
 }
 
 getElement("map-form").addEventListener("submit", (event) => {

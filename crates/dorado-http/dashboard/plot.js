@@ -102,7 +102,16 @@ function renderGapList(gaps) {
   getElement("gaps").hidden = gaps.length === 0;
 }
 
+export function clearPlot() {
+  const svg = getElement("plot");
+  svg.replaceChildren();
+  svg.onpointermove = svg.onpointerdown = svg.onpointerleave = svg.onkeydown = null;
+  setText("plot-value", "");
+  renderGapList([]);
+}
+
 export function renderPlot(scan, field) {
+  clearPlot();
   const svg = getElement("plot");
   const [width, bottom] = [svg.clientWidth, svg.clientHeight - AXIS_HEIGHT];
   const computeX = (time) => LEFT + ((width - LEFT) * (time - scan.start)) / (scan.end - scan.start);
@@ -111,8 +120,6 @@ export function renderPlot(scan, field) {
   const runs = splitRuns(scan, field);
   const points = runs.flat();
   renderGapList(scan.gaps);
-  svg.onpointermove = svg.onpointerdown = svg.onpointerleave = svg.onkeydown = null;
-  setText("plot-value", "");
   if (points.length === 0) return;
 
   const { computeY, elements } = createValueAxis(points, width, bottom);

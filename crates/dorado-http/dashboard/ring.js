@@ -1,10 +1,9 @@
-// The ring and the key distribution. Positions are samples of that distribution, so a peer's angle
-// is the estimated quantile of its position.
+// The ring of peers and ranges. A key's angle is its estimated quantile among the peers' positions and
+// the ranges' first keys, so that both get space even where the positions do not follow the data.
 
-import {
-  createLabel, createLine, createSvg, createTooltip, formatBytes, formatCount, getElement, truncateText,
-} from "./dom.js";
+import { createLabel, createSvg, createTooltip, formatBytes, formatQuantity, getElement, truncateText } from "./dom.js";
 import { classifyRange } from "./health.js";
+import { countUnlistedRanges } from "./network.js";
 
 /** Only this many peers are ever probed, which bounds the connections that the page causes. */
 const LOAD_SAMPLE_SIZE = 64;
@@ -12,7 +11,9 @@ const MAX_PROBE_COUNT = 32;
 const PROBE_INTERVAL_MS = 20_000;
 const MAX_LOAD_AGE_MS = 3 * PROBE_INTERVAL_MS;
 const [RANGE_RADIUS, RING_RADIUS, MAX_BAR_LENGTH, LABEL_RADIUS] = [112, 126, 56, 196];
+const UNLISTED_RADIUS = 100;
 const LABEL_COUNT = 8;
+const OUTAGE_KINDS = ["unreadable", "lost"];
 const MAX_DEPARTURE_AGE_MS = 120_000;
 
 /** The result of the last probe of each peer: its time, and `bytes` or null. */
@@ -72,19 +73,26 @@ function computePoint(quantile, radius) {
   return [radius * Math.sin(angle), -radius * Math.cos(angle)];
 }
 
-function addQuantiles(peers) {
-  const totalWeight = peers.reduce((sum, peer) => sum + peer.weight, 0);
+/** Returns the peers and the first keys of the drawn ranges in key order, with their `quantile` and `share` of the ring. */
+function createScale({ peers, ranges }, network) {
+  const intervals = [...ranges, ...OUTAGE_KINDS.flatMap((kind) => network?.[`${kind}_intervals`] ?? [])];
+  const starts = [...new Set(intervals.map(({ start }) => start))];
+  const peerWeight = peers.reduce((sum, peer) => sum + peer.weight, 0);
+  // All ranges of the network together weigh as much as all peers.
+  const weight = peerWeight / Math.max(1, starts.length, network?.range_count ?? peerWeight);
+  const totalWeight = peerWeight + weight * starts.length;
   let rank = 0;
-  return peers.map((peer) => {
-    rank += peer.weight;
-    return { ...peer, share: peer.weight / totalWeight, quantile: (rank - peer.weight / 2) / totalWeight };
+  return [...starts.map((position) => ({ position, weight })), ...peers].sort((a, b) => compareKeys(a.position, b.position)).map((entry) => {
+    rank += entry.weight;
+    return { ...entry, share: entry.weight / totalWeight, quantile: (rank - entry.weight / 2) / totalWeight };
   });
 }
 
 function createPeerBars(peers, ownId) {
   const getLoad = (peer) => loads.get(peer.peer_id)?.bytes ?? null;
   const maxLoad = Math.max(1, ...peers.map(getLoad));
-  const width = Math.min(13, (0.6 * 2 * Math.PI * RING_RADIUS) / peers.length);
+  const meanShare = peers.reduce((sum, peer) => sum + peer.share, 0) / peers.length;
+  const width = Math.min(13, 0.6 * 2 * Math.PI * RING_RADIUS * meanShare);
   // This peer is drawn last, as its neighbours overlap it in a large network.
   return peers.toSorted((a, b) => (a.peer_id === ownId) - (b.peer_id === ownId)).map((peer) => {
     const [load, isOwn] = [getLoad(peer), peer.peer_id === ownId];
@@ -103,96 +111,75 @@ function createPeerBars(peers, ownId) {
   });
 }
 
-function findQuantile(peers, key) {
-  const peer = peers[findFirst(0, peers.length, (index) => compareKeys(peers[index].position, key) >= 0)];
-  return peer ? peer.quantile - peer.share / 2 : 1;
+function findQuantile(scale, key) {
+  const entry = scale[findFirst(0, scale.length, (index) => compareKeys(scale[index].position, key) >= 0)];
+  return entry ? entry.quantile - entry.share / 2 : 1;
 }
 
 /** Draws a dot between the neighbours of each departed peer. */
-function createDepartureMarks(peers) {
-  const groups = Map.groupBy(departures, ([, { position }]) => findQuantile(peers, position));
+function createDepartureMarks(scale) {
+  const groups = Map.groupBy(departures, ([, { position }]) => findQuantile(scale, position));
   return [...groups].flatMap(([quantile, group]) => group.slice(0, 7).map(([id], index) => {
     const [cx, cy] = computePoint(quantile, RING_RADIUS + MAX_BAR_LENGTH - 8 * index);
     return createSvg("circle", { class: "mark critical", cx, cy, r: 3.2 }, createTooltip(`${id.slice(0, 8)} left`));
   }));
 }
 
-function createRangeArcs(ranges, peers) {
+function createArc(scale, keys, radius, attributes, text) {
+  const [start, end] = [findQuantile(scale, keys.start), keys.end === null ? 1 : findQuantile(scale, keys.end)];
+  const halfLength = Math.max((end - start) / 2 - 0.002, 0.003);
+  const [from, to] = [-1, 1].map((sign) => computePoint((start + end) / 2 + sign * halfLength, radius));
+  const d = `M${from}A${radius} ${radius} 0 ${Number(halfLength > 0.25)} 1 ${to}`;
+  return createSvg("path", { d, ...attributes }, createTooltip(`${keys.start || "first key"} to ${keys.end ?? "last key"}: ${text}`));
+}
+
+function createRangeArcs(ranges, scale) {
   // The weakest ranges are drawn last, so that they stay visible where arcs overlap.
   return ranges.toSorted((a, b) => b.live_fragment_count - a.live_fragment_count).map((range) => {
-    const start = findQuantile(peers, range.start);
-    const end = range.end === null ? 1 : findQuantile(peers, range.end);
-    const halfLength = Math.max((end - start) / 2 - 0.002, 0.003);
-    const [from, to] = [-1, 1].map((sign) => computePoint((start + end) / 2 + sign * halfLength, RANGE_RADIUS));
-    const d = `M${from}A${RANGE_RADIUS} ${RANGE_RADIUS} 0 ${Number(halfLength > 0.25)} 1 ${to}`;
     const count = range.live_fragment_count;
-    const text = `${range.start || "first key"} to ${range.end ?? "last key"}: ${count} live fragments`;
-    return createSvg("path", { d, class: `stroke ${classifyRange(count)}`, "stroke-width": 7 },
-      createTooltip(range.surveyed ? text : `${text} (estimate)`));
+    const attributes = { class: `stroke ${range.open_loss ? "critical" : classifyRange(count)}`, "stroke-width": 7 };
+    return createArc(scale, range, RANGE_RADIUS, attributes, `${count} live fragments${range.surveyed ? "" : " (estimate)"}`);
   });
 }
 
-function createKeyLabels(peers) {
+/** Draws the network's unreadable and lost ranges, and a dashed arc where those that it does not list are. */
+function createOutageArcs(network, scale) {
+  return (network ? OUTAGE_KINDS : []).flatMap((kind) => {
+    const [intervals, unlistedCount] = [network[`${kind}_intervals`], countUnlistedRanges(network, kind)];
+    const arcs = intervals.map((keys) => createArc(scale, keys, RANGE_RADIUS, { class: "stroke critical outage" }, kind));
+    if (unlistedCount === 0) return arcs;
+    const [keys, text] = [{ start: intervals.at(-1).start, end: null }, formatQuantity(unlistedCount, `more ${kind} range`)];
+    return [...arcs, createArc(scale, keys, UNLISTED_RADIUS, { class: "stroke critical unlisted" }, text)];
+  });
+}
+
+function createKeyLabels(scale) {
   return Array.from({ length: LABEL_COUNT }, (_, index) => {
     const quantile = index / LABEL_COUNT;
-    const peer = peers.find((peer) => peer.quantile >= quantile) ?? peers.at(-1);
+    const { position } = scale.findLast((entry) => entry.quantile - entry.share / 2 <= quantile) ?? scale[0];
     const [x, y] = computePoint(quantile, LABEL_RADIUS);
     const anchor = Math.abs(x) < 1 ? "middle" : x > 0 ? "start" : "end";
-    return createLabel(x, y + 4, truncateText(peer.position.split("/")[0], 13), anchor);
+    return createLabel(x, y + 4, truncateText(position.split("/")[0], 13), anchor);
   });
 }
 
-/** Groups positions by station, or by the longest prefix that gives at most `maxCount` groups. */
-function groupByPrefix(peers, maxCount) {
-  const stations = peers.map((peer) => [...peer.position.split("/")[0]]);
-  for (let length = Math.min(32, Math.max(1, ...stations.map((name) => name.length))); ; length--) {
-    const groups = new Map();
-    peers.forEach((peer, index) => {
-      const prefix = stations[index].slice(0, length).join("") + (stations[index].length > length ? "…" : "");
-      groups.set(prefix, (groups.get(prefix) ?? 0) + peer.share);
-    });
-    if (groups.size <= maxCount || length === 1) return [...groups];
-  }
-}
-
-function renderDistribution(peers) {
-  const svg = getElement("distribution");
-  const groups = groupByPrefix(addQuantiles(peers.filter((peer) => peer.position !== "")), svg.clientWidth / 16);
-  if (groups.length === 0) {
-    return svg.replaceChildren(createLabel(0, 28, "No peer has taken a position yet.", "start"));
-  }
-  const [baseline, columnWidth] = [74, svg.clientWidth / groups.length];
-  const maxShare = Math.max(...groups.map(([, share]) => share));
-  const labelStep = Math.ceil(44 / columnWidth);
-  svg.replaceChildren(createLine(0, baseline, svg.clientWidth, baseline), ...groups.map(([prefix, share], index) => {
-    const [x, width, height] = [(index + 0.5) * columnWidth, columnWidth * 0.72, (52 * share) / maxShare];
-    const percent = `${formatCount(100 * share)}%`;
-    const column = createSvg("g", { class: "peer" },
-      createTooltip(`${prefix}: about ${percent} of the peers`),
-      createSvg("rect", { class: "mark", x: x - width / 2, y: baseline - height, width, height, rx: 2 }));
-    if (columnWidth > 28 || share === maxShare) column.append(createLabel(x, baseline - height - 4, percent));
-    if (index % labelStep === Math.floor(labelStep / 2)) {
-      column.append(createLabel(x, baseline + 15, truncateText(prefix, Math.floor((labelStep * columnWidth) / 7))));
-    }
-    return column;
-  }));
-}
-
-export function renderRing(overview) {
-  const peers = addQuantiles(overview.peers);
+/** `network` is null while its totals are unknown. */
+export function renderRing(overview, network) {
+  const scale = createScale(overview, network);
+  const peers = scale.filter((entry) => "peer_id" in entry);
   const ownId = overview.status.peer_id;
   const sampledLoads = peers.map((peer) => loads.get(peer.peer_id)?.bytes).filter(Number.isFinite);
   const meanLoad = sampledLoads.reduce((sum, bytes) => sum + bytes, 0) / sampledLoads.length;
   getElement("ring").replaceChildren(
     createSvg("circle", { r: RANGE_RADIUS, class: "grid", "stroke-width": 7 }),
-    ...createRangeArcs(overview.ranges, peers),
+    ...createRangeArcs(overview.ranges, scale),
+    ...createOutageArcs(network, scale),
     ...createPeerBars(peers, ownId),
-    ...createDepartureMarks(peers),
-    ...createKeyLabels(peers),
+    ...createDepartureMarks(scale),
+    ...createKeyLabels(scale),
     createLabel(0, -34, "Load of this peer"),
     createLabel(0, 6, formatBytes(loads.get(ownId)?.bytes ?? 0), "middle", "value"),
     createLabel(0, 32, sampledLoads.length > 1 ? `mean ${formatBytes(meanLoad)}` : ""),
     createLabel(0, 50, sampledLoads.length > 1 ? `of ${sampledLoads.length} sampled peers` : ""),
   );
-  renderDistribution(overview.peers);
 }

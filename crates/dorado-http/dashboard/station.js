@@ -1,8 +1,9 @@
 // The controls of the readings card, and the scans that they start.
 
 import { createHtml, formatClock, formatDuration, formatQuantity, getElement, setText } from "./dom.js";
-import { renderPlot } from "./plot.js";
+import { clearPlot, renderPlot } from "./plot.js";
 import { addFieldGaps, describeClosedLoss, scanReadings } from "./readings.js";
+import { describeReload, getAvailability, isReloadDue } from "./reload.js";
 import { suggestStations } from "./suggestions.js";
 
 const RESCAN_INTERVAL_MS = 60_000;
@@ -10,6 +11,8 @@ const RESCAN_INTERVAL_MS = 60_000;
 const MAX_RESCAN_BYTES = 2_000_000;
 const DAY_MS = 86_400_000;
 const SUGGESTION_DELAY_MS = 250;
+/** Each typed digit of a year gives a valid date. */
+const DATE_DELAY_MS = 600;
 
 const [stationInput, fieldSelect, periodSelect] = ["station", "field", "period"].map(getElement);
 const dateInputs = ["first-date", "last-date"].map(getElement);
@@ -19,9 +22,8 @@ let scan = null;
 let controller = null;
 let renderedWidth = 0;
 let hasChosenStation = false;
-/** True if the peer has become healthy since the last scan started. */
-let hasRecoveredSinceScan = false;
 let suggestionTimer;
+let dateTimer;
 
 function renderFields() {
   const labels = new Set();
@@ -39,6 +41,7 @@ function renderScan() {
   const fieldScan = addFieldGaps(scan, fieldSelect.value);
   renderResult(fieldScan, fieldSelect.value);
   renderPlot(fieldScan, fieldSelect.value);
+  setText("scan-reload", describeReload(scan, RESCAN_INTERVAL_MS));
 }
 
 function describeGaps(gaps, subject) {
@@ -47,9 +50,10 @@ function describeGaps(gaps, subject) {
 }
 
 function renderResult(scan, field) {
+  const expiry = scan.expiredBefore ? ` Readings before ${scan.expiredBefore} have expired.` : "";
   if (scan.isUnknownStation) {
     const hint = scan.station === scan.station.trim() ? "" : " The name starts or ends with a space.";
-    return setResult(`No such station: a scan of ${scan.station} at ${formatClock(scan.scanTime)} found no reading of any time.${hint}`, "warning");
+    return setResult(`No such station: a scan of ${scan.station} at ${formatClock(scan.scanTime)} found no reading of any time, and it is not registered.${expiry}${hint}`, "warning");
   }
   const selectGaps = (kind) => scan.gaps.filter((gap) => gap.kind === kind);
   const [unreadable, silent, absent, unloaded] = ["unreadable", "silent", "absent", "unloaded"].map(selectGaps);
@@ -71,7 +75,7 @@ function renderResult(scan, field) {
   if (scan.foreignCount > 0) {
     sentences.push(`Not plotted: ${formatQuantity(scan.foreignCount, "value")} in another format.`);
   }
-  setResult(sentences.join(" "), unreadable.length > 0 ? "critical" : recentLoss ? "warning" : "unknown");
+  setResult(sentences.join(" ") + expiry, unreadable.length > 0 ? "critical" : recentLoss ? "warning" : "unknown");
   getElement("unloaded-legend").hidden = unloaded.length === 0;
 }
 
@@ -89,23 +93,30 @@ function findPeriod(now) {
 async function loadStation(station) {
   controller?.abort();
   const { signal } = (controller = new AbortController());
-  const scanTime = Date.now();
-  hasRecoveredSinceScan = false;
+  const [scanTime, availability] = [Date.now(), getAvailability()];
   const result = await scanReadings(station, ...findPeriod(scanTime), signal);
   if (signal.aborted) return;
-  [scan, controller] = [{ ...result, scanTime }, null];
+  const [isComplete, isLarge] = [result.gaps.every((gap) => gap.kind !== "unreadable"), result.valueBytes > MAX_RESCAN_BYTES];
+  [scan, controller] = [{ ...result, scanTime, availability, endTime: Date.now(), isComplete, isLarge }, null];
   renderFields();
   renderScan();
 }
 
-function submitForm() {
-  const station = stationInput.value;
+/** Removes the plot, which no longer matches the form. */
+function clearScan(text) {
   hasChosenStation = true;
+  clearTimeout(dateTimer);
   controller?.abort();
   scan = controller = null;
-  getElement("plot").replaceChildren();
-  setText("plot-value", "");
-  getElement("gaps").hidden = true;
+  clearPlot();
+  getElement("unloaded-legend").hidden = true;
+  setText("scan-reload", "");
+  setResult(text, "unknown");
+}
+
+function submitForm() {
+  const station = stationInput.value;
+  clearScan(`Scanning ${station}…`);
   getElement("dates").hidden = !hasDates();
   for (const input of [periodSelect, ...dateInputs]) localStorage.setItem(input.id, input.value);
   if (station === "" || station.includes("/")) {
@@ -116,7 +127,6 @@ function submitForm() {
     return setResult("Enter a first and a last date, in that order.", "warning");
   }
   localStorage.setItem("station", station);
-  setResult(`Scanning ${station}…`, "unknown");
   loadStation(station);
 }
 
@@ -133,22 +143,15 @@ export function renderStation() {
   renderedWidth = width;
 }
 
-/** A scan takes the link before repair does, so none is repeated while a range is degraded. */
-function isRescanDue(status) {
-  if (!scan || controller || status.degraded_range_count > 0) return false;
-  if (hasRecoveredSinceScan && scan.gaps.some((gap) => gap.kind === "unreadable")) return true;
-  return scan.valueBytes <= MAX_RESCAN_BYTES && Date.now() - scan.scanTime > RESCAN_INTERVAL_MS;
-}
-
 /** Shows the last used station, or else one that this peer is near, and keeps its scan current. */
-export function refreshStation({ status }, hasRecovered) {
-  hasRecoveredSinceScan ||= hasRecovered;
+export function refreshStation({ status }) {
+  if (scan) setText("scan-reload", describeReload(scan, RESCAN_INTERVAL_MS));
   const station = localStorage.getItem("station") ?? /^([^/]+)\//.exec(status.position)?.[1];
   const isInputUnused = stationInput.value === "" && document.activeElement !== stationInput;
   if (!hasChosenStation && station && isInputUnused) {
     stationInput.value = station;
     submitForm();
-  } else if (isRescanDue(status)) {
+  } else if (scan && !controller && isReloadDue(scan, RESCAN_INTERVAL_MS)) {
     loadStation(scan.station);
   }
 }
@@ -159,11 +162,17 @@ getElement("station-form").addEventListener("submit", (event) => {
 });
 stationInput.addEventListener("focus", suggestStations);
 stationInput.addEventListener("input", () => {
-  hasChosenStation = true;
+  clearScan("Press “Scan” to plot the station.");
   clearTimeout(suggestionTimer);
   suggestionTimer = setTimeout(suggestStations, SUGGESTION_DELAY_MS);
 });
 periodSelect.addEventListener("change", submitForm);
+for (const input of dateInputs) {
+  input.addEventListener("input", () => {
+    clearScan("Press “Scan” to plot the period.");
+    dateTimer = setTimeout(submitForm, DATE_DELAY_MS);
+  });
+}
 fieldSelect.addEventListener("change", () => {
   localStorage.setItem("field", fieldSelect.value);
   if (scan) renderScan();

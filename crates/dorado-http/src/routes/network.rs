@@ -1,8 +1,8 @@
 //! The health of the whole network, as JSON and as metrics.
 
 use axum::{Json, http::header, response::IntoResponse};
-use dorado_client::{KeyBounds, NetworkHealth};
-use dorado_core::{Key, census::RangeSample};
+use dorado_client::{KeyBounds, NetworkHealth, RangeSize};
+use dorado_core::{Key, KeyInterval, census::RangeSample};
 use dorado_node::{Node, RequestError};
 use prometheus_client::{
     encoding::prometheus_text,
@@ -75,13 +75,16 @@ fn list_gauges(health: &NetworkHealth) -> [(&'static str, &'static str, i64); 14
 
 async fn read_network_health(node: &Node) -> Result<NetworkHealth, RequestError> {
     let (census, age) = node.read_census().await?;
-    let list_bounds = |sample: &RangeSample| {
-        let convert_interval = |interval: &dorado_core::KeyInterval| KeyBounds {
-            start: interval.start.to_string(),
-            end: interval.end.as_ref().map(Key::to_string),
-        };
-        sample.intervals.iter().map(convert_interval).collect()
+    let convert_interval = |interval: &KeyInterval| KeyBounds {
+        start: interval.start.to_string(),
+        end: interval.end.as_ref().map(Key::to_string),
     };
+    let list_bounds =
+        |sample: &RangeSample| sample.intervals.iter().map(convert_interval).collect();
+    let sampled_ranges = census.data_sample.list_ranges().into_iter().map(|range| RangeSize {
+        keys: convert_interval(&range.interval),
+        value_bytes: range.value_bytes,
+    });
     let unreadable_range_count = census.unreadable_ranges.get_count();
     Ok(NetworkHealth {
         complete: !census.is_partial,
@@ -103,6 +106,7 @@ async fn read_network_health(node: &Node) -> Result<NetworkHealth, RequestError>
         unreadable_intervals: list_bounds(&census.unreadable_ranges),
         lost_intervals: list_bounds(&census.lost_ranges),
         full_intervals: list_bounds(&census.full_ranges),
+        sampled_ranges: sampled_ranges.collect(),
         versions: census.releases,
     })
 }

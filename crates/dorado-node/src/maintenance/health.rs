@@ -13,6 +13,7 @@ use dorado_core::{
     Slot, SlotSet,
     census::Census,
     quorum::{READ_QUORUM, SLOT_COUNT},
+    region::Role,
     survey::RangeHealth,
 };
 use futures::future::join_all;
@@ -105,6 +106,10 @@ impl Maintenance {
             let health = self.estimate_health(&task);
             census.range_count += u64::from(is_counted);
             census.degraded_range_count += u64::from(is_counted && health >= RangeHealth::Degraded);
+            if is_counted && let Ok(summary) = self.regions.get_summary(&task.range, Role::Unsynced)
+            {
+                census.data_sample.add_range(&task.range.rectangle, summary.value_bytes);
+            }
             if health == RangeHealth::Unreadable {
                 census.unreadable_ranges.add_range(&descriptor.interval, is_counted);
             }

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use dorado_client::{KeyBounds, NetworkHealth};
-use dorado_core::quorum::SLOT_COUNT;
+use dorado_core::{census::MAX_INTERVAL_COUNT, quorum::SLOT_COUNT};
 use dorado_tables::export::escape_for_terminal;
 
 use crate::{
@@ -92,5 +92,31 @@ fn list_problems(health: &NetworkHealth) -> Vec<String> {
             "{interval} was declared lost: import a backup, then run `dorado network close-loss`"
         )
     }));
+    for (kind, range_count, intervals) in [
+        ("unreadable", health.unreadable_range_count, &health.unreadable_intervals),
+        ("lost", health.lost_range_count, &health.lost_intervals),
+    ] {
+        if intervals.len() == MAX_INTERVAL_COUNT && range_count > MAX_INTERVAL_COUNT as u64 {
+            problems.push(format!(
+                "only the first {MAX_INTERVAL_COUNT} of {range_count} {kind} ranges are listed"
+            ));
+        }
+    }
     problems
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn truncated_list_of_ranges_is_reported() {
+        let health = NetworkHealth {
+            unreadable_range_count: 14,
+            unreadable_intervals: vec![KeyBounds { start: "a".into(), end: None }; 8],
+            ..NetworkHealth::default()
+        };
+        let problems = list_problems(&health);
+        assert_eq!(problems.last().unwrap(), "only the first 8 of 14 unreadable ranges are listed");
+    }
 }
