@@ -10,6 +10,8 @@ its retry. A flush at a stop would not cover a crash.
 
 **Other forms.** An upload is a retry only of the station's last one, but compaction dropped the records of a later upload, and a full spool never had
 them. A rewritten file now gives a superseded entry a fixed time, which no upload without a time matches. The format is unchanged.
+The restart that upgrades from d77054e3 had the bug once more. That release's files have no position, so their acknowledged uploads now count as answered
+(`acknowledged_upload_of_an_earlier_release_has_no_retry`). A real retry at that moment is stored twice, which loses nothing.
 
 **Cost.** A fourth sync of the spool for each upload. A crash between that sync and the reply stores the console's retry again, at its own time: the peer
 cannot know whether the reply left.

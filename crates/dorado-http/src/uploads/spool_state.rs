@@ -133,6 +133,11 @@ impl SpoolState {
     pub fn new(records: impl IntoIterator<Item = Record>, max_disk_bytes: usize) -> SpoolState {
         let mut state = SpoolState { max_reserved_bytes: max_disk_bytes / 3, ..Default::default() };
         records.into_iter().for_each(|record| state.apply_record(record));
+        if state.position.is_none() {
+            // An earlier release recorded its 200 only after sending it, so an equal upload may be a new reading.
+            let ids = Vec::from_iter(state.list_entries(true).map(|entry| entry.id));
+            ids.into_iter().for_each(|id| state.apply_record(Record::Removed { id }));
+        }
         for entry in state.entries.values_mut() {
             (entry.is_attempt_saved, entry.is_loaded) = (true, true);
         }
@@ -359,6 +364,18 @@ mod tests {
             let Some(FileUpdate::Replace(records)) = state.take_update() else { panic!("no file") };
             assert_ne!(add_upload(&mut SpoolState::new(records, 6000), 20, true, "a"), 0);
             assert_ne!(add_upload(state, 20, true, "a"), 0);
+        }
+    }
+
+    #[test]
+    fn acknowledged_upload_of_an_earlier_release_has_no_retry() {
+        for (position, is_retry) in [(None, false), (Some(SpoolPosition::default()), true)] {
+            let state = &mut SpoolState { position, ..SpoolState::new(Vec::new(), 1 << 20) };
+            let id = add_upload(state, 0, true, "a");
+            state.apply_record(Record::Acknowledged { id });
+            let Some(FileUpdate::Replace(records)) = state.take_update() else { panic!("no file") };
+            let loaded = &mut SpoolState::new(records, 1 << 20);
+            assert_eq!(add_upload(loaded, 10, true, "a") == id, is_retry);
         }
     }
 
