@@ -254,3 +254,10 @@ The last column lists the broken rules for which the test requires a counterexam
 | `every_holder_restarts_twice` | 3 | 2,407,620 |
 | `scan_pages_across_a_split_during_a_delete` | 3 | 2,172,651 |
 | `old_disk_from_an_earlier_stay_after_a_purge_and_a_merge` | 3 | 1,552,905 |
+
+## A run of all mutations
+
+Of 88 mutations, 14 ran at 1d01015e and 58 at 33d26480. `clients_use_repair_reserve` and `repair_in_client_space` survived their test, `full_network_of_large_values_repairs_a_storm`. The other 70 were caught.
+
+The remaining 16 had only random seeds, and three of those ran for half an hour without a violation. So 15 of them were built into one binary, behind an environment variable, and each failed
+existing tests. `mutate.py` now names one such test for each, and a unit test for `any_number_of_restored_members`. That no longer shows that random seeds reveal them.
