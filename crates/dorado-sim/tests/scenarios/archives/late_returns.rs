@@ -241,6 +241,22 @@ fn value_that_a_closure_has_given_up_replaces_an_imported_backup() {
     assert_closed_value_returns(8, Some("before"));
 }
 
+/// The range keeps its quorum, so no generation starts, and the holders that return archive nothing.
+#[test]
+#[should_panic(expected = "the closed value stays deleted")]
+fn value_that_a_closure_has_given_up_without_a_new_generation_returns_with_its_holders() {
+    run_outside_history(disable_spares(build_options(1000)), async |cluster| {
+        let (holders, others) = start_range(cluster, 28).await;
+        cluster.sleep(4 * FAILURE_TIMEOUT).await;
+        kill_peers(cluster, &holders[..5]);
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        close_loss(cluster, others[0], 0).await;
+        return_and_merge(cluster, &holders[..5], others[0]).await;
+        let value = read_value(cluster, others[0], "before").await.unwrap();
+        assert!(value.is_some(), "the closed value stays deleted");
+    });
+}
+
 #[test]
 fn imported_backup_yields_to_archived_writes_but_a_put_does_not() {
     for is_closed_first in [false, true] {
