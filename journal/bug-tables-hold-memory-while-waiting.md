@@ -15,6 +15,9 @@ The tester's workload now gives 200 of 200 tables and 40 of 40 scans.
 **The same mistake elsewhere.** Only the first scan of a request had a timeout for the memory of its first page. A later station of `/v1/readings` waited
 for ever, and kept its own memory meanwhile. Now it is `missing` after `timeout_ms`.
 
+Thirteen loads, of tables, statistics, scans, gets, listings, puts and batches, each got a burst of 3 s, at 3 to 18 times the rate of one client, and then a quarter of that rate.
+From 5 s after the burst, every request succeeded, and so did every scan beside it.
+
 **Cost.** A table that is longer than its rows can be refused after part of it is encoded.
 
 **Tests.** `table_counts_for_its_own_length` and `later_station_without_memory_is_missing`.

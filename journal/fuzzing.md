@@ -112,3 +112,17 @@ No target reaches the new routes' responses in the clients, or the Python packag
 | `import` panicked on a quoted cell that ends with a multi-byte character. | Seeded mutation of `import_text`, and libFuzzer's earlier run of `import_binary` | The cell ends after its closing quote. |
 | `import` looped for ever on a WeeWX database whose rows are out of order. | Seeded mutation of `import_binary` | Row ids must ascend. |
 | A `mirror.json` without chunks gave a complete mirror that fetched nothing. | Writing the property of `local_files` | It is refused. |
+
+## Parameters, request lines and readings
+
+These ran for 10 minutes each on de09b988, with overflow checks. The first two shared one core, and all three shared it with builds. None found a panic, a hang or a violation.
+
+| Target | Executions | Longest input allowed | Slowest input, in CPU time with instrumentation |
+| --- | --- | --- | --- |
+| `api_parameters` | 65,848 | 4 KB | 74 ms |
+| `upload_request` | 191,124 | 70 KB | 12 ms |
+| `stored_readings` | 5,486 | 4 KB, which expand to 4 values of 1.1 MB | 460 ms |
+
+An input of `stored_readings` is up to 16 requests, and 14 peers serve them on one thread, so its time says little about one peer. Its corpus, 1,527 inputs with a value,
+was therefore replayed on 14 release processes of 0e1d1ad0, while another client asked for `/health` every 5 ms. All 16,669 requests got 200. The peer's main thread used at most
+11 ms of CPU during one `/health`, and none took 0.15 s. An earlier replay of 1,401 of these inputs, which did not record the CPU time, had one `/health` of 1.5 s. Its cause is unknown.

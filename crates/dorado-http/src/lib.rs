@@ -58,7 +58,7 @@ use crate::{
     error::ErrorCode,
     metrics::RequestMetrics,
     request::{ApiRequest, ApiResult},
-    request_memory::{Budgets, RequestMemory, wait_for_overload},
+    request_memory::{Budgets, RequestMemory, charge_request, wait_for_overload},
     response::track_response,
     route_class::{RouteClass, RouteRules},
     router::RouterBuilder,
@@ -213,7 +213,7 @@ impl Api {
                 let revocation = wait_for_revocation(&node, &request);
                 let mut charge = None;
                 let run_handler = async {
-                    charge = Some(account.charge_bytes(rules.base_bytes).await);
+                    charge = Some(charge_request(&account, rules).await);
                     handle(node.clone(), request).await
                 };
                 let result = tokio::select! {

@@ -5,13 +5,13 @@
 use std::{sync::Arc, time::Duration};
 
 use dorado_net::Scope;
-use dorado_node::{MemoryAccount, MemoryBudget};
+use dorado_node::{MemoryAccount, MemoryBudget, MemoryCharge};
 use tokio::time::sleep;
 
 use crate::{
     body_shares::{BodyShares, ShareCharge},
     error::{ApiError, ErrorCode},
-    route_class::{Budget, Roles},
+    route_class::{Budget, Roles, RouteRules},
     server::ServerLimits,
 };
 
@@ -70,6 +70,17 @@ impl Budgets {
     }
 }
 
+/// Waits for the memory that every request of a route with `rules` needs.
+pub async fn charge_request(account: &Arc<MemoryAccount>, rules: RouteRules) -> MemoryCharge {
+    match rules.budget {
+        // The body fits in the reservation. Requests that fill the budget would otherwise wait a minute for each other.
+        Budget::Admin => account.reserve_bytes(rules.base_bytes).await,
+        Budget::Reads | Budget::Writes | Budget::Surveys => {
+            account.charge_bytes(rules.base_bytes).await
+        }
+    }
+}
+
 /// Completes once `account` has waited for room for `wait_timeout` without interruption.
 pub async fn wait_for_overload(account: &MemoryAccount, wait_timeout: Duration) -> ApiError {
     account.wait_for_overload(|| sleep(wait_timeout)).await;
@@ -82,4 +93,26 @@ pub fn create_overload_error(account: &MemoryAccount) -> ApiError {
          retry later",
         account.get_budget_bytes()
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::route_class::RouteClass;
+
+    #[test]
+    fn admin_requests_are_bounded_and_each_has_room_for_its_body() {
+        let budgets = Budgets::new(ServerLimits::default());
+        let start_request = |class: RouteClass| {
+            let (rules, roles) = (class.get_rules(), Roles { is_writer: true, is_operator: true });
+            let account = budgets.assign_request(rules.budget, roles).account;
+            charge_request(&account, rules).now_or_never().map(|charge| (charge, account.clone()))
+        };
+        let requests = Vec::from_iter((0..1000).map_while(|_| start_request(RouteClass::Admin)));
+        assert!((100..1000).contains(&requests.len()), "{}", requests.len());
+        assert!(requests.iter().all(|(_, account)| account.try_charge_bytes(64 << 10).is_some()));
+        assert!(start_request(RouteClass::Status).is_some());
+    }
 }

@@ -76,6 +76,8 @@ pub struct RouteRules {
 const QUORUM_BYTES: usize = 32 << 10;
 /// The memory of a page of ranges, keys or peers.
 const REPORT_BYTES: usize = 256 << 10;
+/// The memory of the calls of an admin request, or of its body.
+const ADMIN_BYTES: usize = 128 << 10;
 
 impl RouteClass {
     pub fn get_rules(self) -> RouteRules {
@@ -103,7 +105,7 @@ impl RouteClass {
             RouteClass::Overview => ("overview", Reader, Reads, REPORT_BYTES, Irrelevant),
             RouteClass::Metrics => ("metrics", Reader, Admin, 0, Irrelevant),
             RouteClass::Description => ("openapi", Reader, Reads, REPORT_BYTES, Irrelevant),
-            RouteClass::Admin => ("admin", Operator, Admin, 0, Refused),
+            RouteClass::Admin => ("admin", Operator, Admin, ADMIN_BYTES, Refused),
             RouteClass::Unknown => ("unknown", Reader, Admin, 0, Irrelevant),
         };
         RouteRules { metric_label, role, budget, base_bytes, conditions }

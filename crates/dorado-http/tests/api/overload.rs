@@ -253,3 +253,14 @@ async fn stalled_bodies_of_two_stations_leave_room_for_a_large_write() {
     let scopes = ["a", "c"].map(|station| Scope::Station(station.into()));
     check_stalled_bodies(&scopes, "batch", 300_000).await;
 }
+
+/// A known issue: each scan holds 49 MB and counts for 20 MB, and reads have a budget of 48 MB.
+#[tokio::test]
+#[should_panic(expected = "2 stalled responses were admitted")]
+async fn only_one_scan_of_the_largest_value_fits_in_the_lowest_memory_limit() {
+    let cluster = Cluster::start().await;
+    cluster.get_client(0).put("large", vec![1; MAX_VALUE_BYTES]).await.unwrap();
+    let limits = ServerLimits::for_memory_limit(128_000_000);
+    let client = cluster.peers[0].serve_with_limits(limits).await;
+    stall_until_refused(&client, "GET /v1/scan?timeout_ms=60000", 2).await;
+}
