@@ -2,15 +2,16 @@
 //!
 //! The entries that a salvage drops never return, and a range needs those of 9 holders. So a store with
 //! read errors stays closed until a survey shows that each affected range has enough other holders. Its
-//! peer answers no survey from before that check until its next Sync. The last holder to salvage has
-//! therefore seen 9 that keep their entries, however many have read errors, and for however long.
+//! peer does not count for such a range from before that check until its next Sync. The last holder to
+//! salvage has therefore seen 9 that keep their entries, however many have read errors, and for however long.
 //! The salvage quarantines the affected files, whose fragments return once they are readable.
 
 use std::{sync::Arc, time::Duration};
 
 use dorado_core::{
-    Direction, KeyInterval, Rectangle,
+    Direction, KeyInterval, Rectangle, SlotSet,
     quorum::{DATA_FRAGMENT_COUNT, MAX_RESTORED_MEMBERS, SLOT_COUNT, STORE_QUORUM, SYNC_QUORUM},
+    restore::SurvivorKind,
     survey::RangeHealth,
 };
 use dorado_runtime::{Instant, Runtime};
@@ -21,6 +22,7 @@ use crate::{
     Environment, NodeConfig, RangeState,
     holder::{RegionStore, SalvagePlan, salvage_or_plan, salvage_store},
     peer::Peer,
+    rpc::messages::CheckIntactEntries,
 };
 
 /// How long a file that stays unreadable is kept, provided that no range of the peer needs repair.
@@ -35,14 +37,16 @@ pub async fn salvage_failed_store(
     let Environment { file_system, runtime, .. } = environment.clone();
     let options = failed.ring.config.store.clone();
     let create_plan = move || salvage_or_plan(file_system, &*runtime, &options);
-    let Some(plan) = environment.runtime.run_blocking(create_plan).await? else { return Ok(()) };
+    let plan = environment.runtime.run_blocking(create_plan).await;
+    failed.holder.regions.announce_plan(plan.as_ref().ok().and_then(Option::as_ref));
+    let Some(plan) = plan? else { return Ok(()) };
 
     let deadline = failure_time + failed.rpc.timing.read_error_timeout;
     let has_timed_out = environment.runtime.now() >= deadline;
     // Until the timeout, a salvage must stay within the loss budget, for fragments too.
     let required_count = SYNC_QUORUM - if plan.has_loss { 0 } else { MAX_RESTORED_MEMBERS };
-    let has_enough_holders = |range: &RangeState| match has_timed_out {
-        true => range.synced_count >= required_count,
+    let has_enough_holders = |range: &RangeState, intact_count| match has_timed_out {
+        true => intact_count >= required_count,
         false => range.synced_count >= STORE_QUORUM && range.complete_count >= DATA_FRAGMENT_COUNT,
     };
     let describe_refusal = |reason| {
@@ -86,19 +90,34 @@ fn list_affected_rectangles(failed: &Peer, plan: &SalvagePlan) -> Vec<Rectangle>
     rectangles
 }
 
-/// Surveys the ranges of `pending`, and removes those that pass `has_enough_holders`. Returns their least
-/// number of complete holders, or describes the first that fails.
+/// Returns the holders of `range` that have its entries. They may have restarted, or await a salvage of
+/// other keys.
+async fn count_intact_holders(peer: &Peer, range: &RangeState) -> usize {
+    let survivors = range.surviving_holders.iter().filter(|x| x.kind == SurvivorKind::Intact);
+    let intact_slots =
+        SlotSet::from_predicate(|index| survivors.clone().any(|x| x.slot_index == index));
+    let calls = (SlotSet::ALL - intact_slots).into_iter().map(|index| {
+        let contact = range.descriptor.slots[index].contact;
+        (contact, peer.ring.send_control(contact, CheckIntactEntries(range.descriptor.clone())))
+    });
+    let outcomes =
+        peer.ring.collect_outcomes(calls.collect(), peer.rpc.timing.failure_timeout).await;
+    intact_slots.len() + outcomes.iter().filter(|outcome| matches!(outcome, Some(Ok(true)))).count()
+}
+
+/// Surveys the ranges of `pending`, and removes those that pass `has_enough_holders` with their count of
+/// intact holders. Returns their least number of complete holders, or describes the first that fails.
 async fn check_ranges(
     peer: &Peer,
     pending: &mut Vec<Rectangle>,
-    has_enough_holders: impl Fn(&RangeState) -> bool,
+    has_enough_holders: impl Fn(&RangeState, usize) -> bool,
 ) -> Result<usize, String> {
     let mut min_complete_count = SLOT_COUNT;
     let timeout = peer.rpc.timing.failure_timeout;
     while let Some(rectangle) = pending.last().cloned() {
         let survey = peer.coordinator.survey_first_range(&rectangle, Direction::Forward, timeout);
         match survey.await {
-            Ok(range) if has_enough_holders(&range) => {
+            Ok(range) if has_enough_holders(&range, count_intact_holders(peer, &range).await) => {
                 pending.pop();
                 min_complete_count = min_complete_count.min(range.complete_count);
                 pending.extend(rectangle.subtract(&range.rectangle))
@@ -151,7 +170,7 @@ pub async fn run_quarantine_checks(peer: Arc<Peer>) {
 async fn survey_for_orphaned_quarantine(peer: &Peer) {
     let regions = &peer.holder.regions;
     let mut pending = vec![Rectangle::default()];
-    let has_enough_holders = |range: &RangeState| {
+    let has_enough_holders = |range: &RangeState, _| {
         range.complete_count >= STORE_QUORUM && !range.descriptor.has_open_loss
     };
     while regions.has_orphaned_quarantine() {

@@ -158,6 +158,9 @@ async fn dispatch_peer_request(
             serve_now(body, |_| latency)
         }
         R::ReadVote(body) => serve_now(body, |body| Ok(holder.regions.read_vote(&body.0))),
+        R::CheckIntactEntries(body) => {
+            serve_now(body, |body| Ok(holder.regions.has_intact_entries(body.0)))
+        }
         R::FindUnlistedReplicas(body) => {
             serve_now(body, |body| holder.regions.handle_find_unlisted(body))
         }

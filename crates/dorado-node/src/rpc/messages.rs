@@ -200,6 +200,7 @@ define_requests!(PeerRequest {
     FindPublicKey -> Option<[u8; 32]>,
     ForwardCall -> Option<AuthenticatedMessage>,
     DeliverCall -> Option<AuthenticatedMessage>,
+    CheckIntactEntries -> bool,
 });
 
 define_requests!(RangeRequest {
@@ -326,6 +327,10 @@ pub struct ReadVote(pub RangeId);
 /// Asks a peer for which parts of each of these lost ranges it has a backup or a remainder.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FindUnlistedReplicas(pub Vec<Rectangle>);
+
+/// Asks a holder whose store awaits a salvage whether it would stand in for this range afterwards.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CheckIntactEntries(pub Arc<Descriptor>);
 
 /// Asks the peer with this id for which keys it has data, or another peer how to reach that one.
 #[derive(Debug, Serialize, Deserialize)]

@@ -427,10 +427,9 @@ async fn find_sector_of_key(cluster: &Cluster, peer: usize, key: &Key) -> (Strin
     sector.expect("a table has the key")
 }
 
-/// Each holder has one bad sector, under other keys than those of the others.
-#[test]
-#[should_panic(expected = "the holders block each other")]
-fn six_holders_recover_from_bad_sectors_in_different_ranges() {
+/// Gives each of the first 6 holders one bad sector, under other keys than those of the others, and
+/// restarts the first `restarted_count`.
+fn assert_bad_sectors_block_no_range(restarted_count: usize) {
     run_script(build_small_store_options(KEY_COUNT as u64 / 12), async |cluster| {
         let keys = start_with_tables(cluster, 14).await;
         // These writes flush the other keys to tables.
@@ -444,11 +443,16 @@ fn six_holders_recover_from_bad_sectors_in_different_ranges() {
             cluster.set_bad_sector(peer, &name, offset);
         }
         // The scrubs would find the sectors one by one, and each holder would then recover.
-        restart_peers(cluster, &Vec::from_iter(0..6));
+        restart_peers(cluster, &Vec::from_iter(0..restarted_count));
         cluster.sleep(400 * FAILURE_TIMEOUT).await;
         assert!(get_version(cluster, 13).await.is_ok(), "the holders block each other");
         assert_eq!(scan_all(cluster, 13).await, keys);
     });
+}
+
+#[test]
+fn six_holders_recover_from_bad_sectors_in_different_ranges() {
+    [6, 14].into_iter().for_each(assert_bad_sectors_block_no_range);
 }
 
 /// Runs `script` while the log files of the last 5 of the holders that it receives have read errors. Those then end, and

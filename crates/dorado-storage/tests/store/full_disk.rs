@@ -65,12 +65,14 @@ fn reserve_admits_metadata_and_deletions_and_is_restored() {
 
 #[test]
 fn damaged_tables_are_salvaged_on_a_full_disk() {
-    for has_read_errors in [false, true] {
+    for (row_count, has_read_errors) in
+        [(4500, false), (6500, false), (12_000, false), (30_000, true)]
+    {
         let (disk, options) = (MemoryFileSystem::new(), StoreOptions::default());
-        disk.set_capacity(Some(100 << 20));
+        disk.set_capacity(Some(500 << 20));
         let test = TestStore::open(&disk, &options).unwrap();
-        for start in (0..12_000).step_by(1000) {
-            test.write_rows(create_rows(start..start + 1000, 1000)).unwrap();
+        for start in (0..row_count).step_by(500) {
+            test.write_rows(create_rows(start..start + 500, 1000)).unwrap();
         }
         disk.kill_process();
         fill_disk(&disk);
@@ -84,8 +86,8 @@ fn damaged_tables_are_salvaged_on_a_full_disk() {
         }
         let (runtime, policy) = (ManualRuntime::default(), ReadErrorPolicy::QuarantineWithinLimit);
         Store::salvage_with_policy(Arc::new(disk.clone()), &runtime, &options, policy, |_| Ok(()))
-            .unwrap();
+            .unwrap_or_else(|error| panic!("row_count={row_count}: {error}"));
         let rows = read_all_rows(&TestStore::open(&disk, &options).unwrap().store).unwrap();
-        assert!(rows.len() >= 12_000 - 20 * tables.len(), "{} rows remain", rows.len());
+        assert!(rows.len() >= row_count as usize - 20 * tables.len(), "{} rows remain", rows.len());
     }
 }

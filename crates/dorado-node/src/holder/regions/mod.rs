@@ -170,6 +170,8 @@ pub struct RegionStore {
     pub incarnation: Incarnation,
     /// True if the store was salvaged with a loss since it was last open.
     pub(in crate::holder) has_lost_rows: bool,
+    /// The regions that the planned salvage of this failed store leaves as they are.
+    intact_regions: Mutex<Vec<(Rectangle, Region)>>,
     /// True while too many witnesses are missing. It changes only under the write lock of `state`.
     is_unconfirmed: AtomicBool,
     /// The total length of the archived fragments.

@@ -87,6 +87,7 @@ impl RegionStore {
     ) -> RegionStore {
         RegionStore {
             has_lost_rows: false,
+            intact_regions: Default::default(),
             is_unconfirmed: false.into(),
             archived_bytes: 0.into(),
             handed_off_archives: Default::default(),

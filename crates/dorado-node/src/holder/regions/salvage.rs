@@ -8,7 +8,10 @@
 use std::{cell::RefCell, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use dorado_core::{Key, Rectangle};
+use dorado_core::{
+    Descriptor, Incarnation, Key, Rectangle,
+    region::{Region, Role},
+};
 use dorado_runtime::Runtime;
 use dorado_storage::{
     FileSystem, Loss, Metadata, ROLLBACK_RECORD_NAME, ReadErrorPolicy, Store, StoreError,
@@ -32,6 +35,8 @@ pub struct SalvagePlan {
     pub metadata: Metadata,
     /// The regions that would lose their marks, or be flagged as restored.
     pub rectangles: Vec<Rectangle>,
+    /// The other regions that have marks.
+    pub intact_regions: Vec<(Rectangle, Region)>,
     /// False if only the mark files are unreadable, so that the regions would merely be flagged.
     pub has_loss: bool,
     /// True if every region would be lost, also any that `rectangles` lacks.
@@ -50,16 +55,16 @@ impl SalvagePlan {
                 })
         };
         // After the loss of a migration's batch, some regions have another version.
-        let rectangles = (metadata.iter())
+        let (affected_regions, intact_regions): (Vec<_>, Vec<_>) = (metadata.iter())
             .filter(|(name, _)| name.starts_with(REGION_RECORD_PREFIX))
             .filter_map(|(name, record)| decode_region(version, name, record).ok())
-            .filter(|(rectangle, region)| region.has_marks() && is_affected(rectangle))
-            .map(|(rectangle, _)| rectangle)
-            .collect();
+            .filter(|(_, region)| region.has_marks())
+            .partition(|(rectangle, _)| is_affected(rectangle));
         Ok(SalvagePlan {
             finding,
             metadata,
-            rectangles,
+            rectangles: affected_regions.into_iter().map(|(rectangle, _)| rectangle).collect(),
+            intact_regions,
             has_loss: !losses.is_empty(),
             has_lost_batches,
         })
@@ -132,6 +137,20 @@ impl super::RegionStore {
     /// See [`Store::may_have_unreadable_fragments`].
     pub fn may_have_unreadable_fragments(&self) -> bool {
         self.store.may_have_unreadable_fragments()
+    }
+
+    /// Lets other holders rely on the intact regions of `plan`, and on no others.
+    pub fn announce_plan(&self, plan: Option<&SalvagePlan>) {
+        *self.intact_regions.lock() = plan.map_or(Vec::new(), |plan| plan.intact_regions.clone());
+    }
+
+    /// Returns true if this peer would stand in for `descriptor` after the announced salvage.
+    pub fn has_intact_entries(&self, descriptor: Arc<Descriptor>) -> bool {
+        let (rectangle, regions) = (descriptor.get_rectangle(), self.intact_regions.lock());
+        let regions = regions.iter().map(|(keys, region)| (keys, region));
+        let overlapping = regions.filter(|(keys, _)| keys.intersect(&rectangle).is_some());
+        let region = Region::adopt_descriptor(descriptor, &rectangle, overlapping);
+        region.get_role(self.peer_id, Incarnation::default()) >= Role::StandIn
     }
 
     /// Returns true if quarantined files may have required fragments of ranges that a salvage has forgotten.
