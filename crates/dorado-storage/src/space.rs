@@ -131,13 +131,12 @@ impl<'a> Space<'a> {
     }
 
     /// Returns the length that the reserve file should have. It has the least space with which a
-    /// compaction can run. Once the disk runs low it has more, and enough for the salvage of a table.
+    /// compaction can run, and more once the disk runs low.
     pub fn compute_reserve_target(&self, metadata_bytes: u64, available_bytes: u64) -> u64 {
         let step_bytes = self.options.get_preallocation_bytes();
         let headroom_bytes = self.options.get_headroom_bytes(self.table_bytes);
-        let salvage_bytes = self.table_bytes.min(self.options.table_bytes);
         let compaction_bytes = match self.options.is_disk_low(available_bytes) {
-            true => 4 * step_bytes + salvage_bytes.max(headroom_bytes / 2),
+            true => 4 * step_bytes + headroom_bytes / 2,
             false => step_bytes + headroom_bytes / 4,
         };
         let target_bytes =
