@@ -14,6 +14,17 @@ bounds the time without progress, but a commit was no progress.
 
 **Cost.** With a slow holder, a put that cannot succeed fails later. A disk counts as slow only about 10 s after its first slow answer.
 
-**Still open.** The first answer must arrive within the timeout, so syncs of 2 s or more need a longer `timeout_ms`.
+| 14 real peers, 14 writers, runs of 35 s | Failed puts before | After |
+| --- | --- | --- |
+| 3 disks with syncs of 1 s | 0 of 170 | 0 of 170 |
+| All with 1 s, two runs | 7 of 70, 11 of 70 | 4 of 75, 1 of 76 |
+| All with 1.4 s | 23 of 79 | 0 of 33 |
 
-**Tests.** `puts_succeed_within_the_default_timeout_although_syncs_take_a_second`. `puts_succeed_although_one_commit_takes_longer_than_their_timeout` is expected to fail.
+So fewer puts fail, but no more succeed: a put that used to be repeated now waits. The last row even has fewer successes, which I did not trace.
+
+**Still open.** The first answer must arrive within the timeout. The one remaining failure whose error I read had none.
+
+**A test that could not fail.** My first scenario had commits of 2.4 s, and passed without the fix. A round whose answers are spread out already restarts the timeout when it asks again.
+
+**Tests.** `puts_succeed_although_their_commits_together_exceed_the_timeout` has commits of 3.6 s, with which 17 of 40 puts failed before.
+`puts_succeed_although_one_commit_takes_longer_than_their_timeout` is expected to fail.

@@ -37,6 +37,19 @@ A holder also makes its writers ask for grants once its uplink needs 3 T for its
 updates, and it would then delay the stations. But a write counts for only 20 T, so this bound needs fragments at 15% of the uplink for a minute, even if no spare confirms any. The design load
 has about 4% on a home link. 2 T would need only 10%, which is too near to twice the design load on a slow link.
 
+## Runs on real peers
+
+The same command ran four times after the fix, and after that of [the endless moves](bug-endless-moves-among-full-peers.md). Each filled 25.1% of the storage limits, had a spare for every byte, and was valid.
+
+| Peers | Syncs | Values | Load | Unreadable, wrong or delayed |
+| --- | --- | --- | --- | --- |
+| 100 | Of a tmpfs | 10,041 | 241 s | None |
+| 100 | Of a tmpfs | 10,043 | 229 s | None |
+| 100 | 0.3 s | 10,056 | 511 s | None |
+| 40 | 0.3 s | 4,013 | 412 s | None |
+
+Quiet machines had lost nothing before the fix either, so these runs show no regression, and do not prove the cause.
+
 ## Wrong guesses
 
 - **A handoff or an eviction deletes a last copy.** The ledger's first version reported one. It was a former holder's deletion 9 ms before the slot's holder was killed, which was not

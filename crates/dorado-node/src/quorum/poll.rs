@@ -67,11 +67,15 @@ async fn poll_holders_with_permit<M: Message + Into<RangeRequest> + 'static>(
             }
         };
         // The timeout is chosen again at intervals, because the lag and the suspects change.
-        let wait = (start + timeout).saturating_sub(ring.runtime.now()).min(failure_timeout);
+        let wait = (start + timeout).saturating_sub(ring.runtime.now()).min(max_suspect_wait);
         let (index, result) = match ring.runtime.run_with_timeout(wait, calls.next()).await {
             Some(Some(outcome)) => outcome,
             _ if wait.is_zero() => break,
-            _ => continue,
+            _ => {
+                // Another call may have failed meanwhile, while this one waits for a lost response.
+                awaited = awaited - ring.get_suspected_slots(descriptor);
+                continue;
+            }
         };
         let latency = ring.runtime.now() - start;
         if result.is_ok() && latency > failure_timeout / 2 {

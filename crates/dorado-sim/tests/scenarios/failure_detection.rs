@@ -68,9 +68,7 @@ fn one_failed_call_does_not_replace_a_holder_although_the_return_grace_is_zero()
 }
 
 #[test]
-#[should_panic(expected = "expected a grace of zero")]
 fn holder_that_is_killed_during_a_survey_and_a_put_is_replaced_at_once() {
-    pin_seed(68);
     assert_only_a_kill_replaces_a_holder_at_once(true);
 }
 
@@ -94,6 +92,20 @@ fn assert_only_a_kill_replaces_a_holder_at_once(puts_after_kill: bool) {
         cluster.sleep(FAILURE_TIMEOUT * 3).await;
         assert_eq!(get_descriptor(cluster), descriptor);
 
+        if puts_after_kill {
+            let surveys = record_requests(cluster, move |message, request| {
+                (is_survey(&request) && message.target == failed_peer).then_some(())
+            });
+            // The answer to that survey is still on its way at the kill, and so is lost.
+            cluster.get_network().add_filter(move |message| {
+                match (message.source, message.target) == (failed_peer, leader) {
+                    true => Verdict::Delay(FAILURE_TIMEOUT / 6),
+                    false => Verdict::Deliver,
+                }
+            });
+            wait_until(cluster, "the leader surveys", || !surveys.lock().is_empty()).await;
+            cluster.sleep(FAILURE_TIMEOUT / 40).await;
+        }
         // In an idle network, almost a failure timeout can pass before any peer calls the holder.
         let call_times = record_requests(cluster, move |message, _| {
             (message.target == failed_peer).then_some(message.time)

@@ -161,16 +161,16 @@ fn sorted_bulk_load_is_not_partitioned() {
 /// The writers divide each holder's grant, so that each sends its batches one value at a time.
 #[test]
 fn sorted_bulk_load_is_not_partitioned_although_grants_divide_its_batches() {
-    const WRITER_COUNT: usize = 8;
+    const WRITER_COUNT: usize = 16;
     run_script(build_hotspot_options(), async |cluster| {
         cluster.start_network(PEER_COUNT).await.unwrap();
         wait_until_stable(cluster).await;
-        let end_time = cluster.get_time() + 4 * FAILURE_TIMEOUT;
+        let end_time = cluster.get_time() + 6 * FAILURE_TIMEOUT;
         let write_batches = async |peer| {
             while cluster.get_time() < end_time {
                 let create_put = |index| Write {
                     key: format!("b/{:09}/{peer}{index}", cluster.get_time().as_micros()).into(),
-                    value: Some(cluster.generate_value(200_000)),
+                    value: Some(cluster.generate_value(100_000)),
                 };
                 cluster.write_batch(peer, (0..4).map(create_put).collect()).await.unwrap();
             }

@@ -138,39 +138,33 @@ fn load_spreads_and_then_no_slot_enters_or_leaves_a_slow_disk() {
     }
 }
 
-/// A commit has two syncs, and the default timeout is 4 s.
 #[test]
-fn puts_succeed_within_the_default_timeout_although_syncs_take_a_second() {
-    assert_puts_succeed(Duration::from_millis(2400), Duration::from_secs(4));
+fn puts_succeed_although_their_commits_together_exceed_the_timeout() {
+    assert_puts_succeed_on_slow_disks(Duration::from_secs(4));
 }
 
 #[test]
-#[should_panic(expected = "puts fail with")]
+#[should_panic(expected = "puts fail on slow disks")]
 fn puts_succeed_although_one_commit_takes_longer_than_their_timeout() {
-    assert_puts_succeed(SLOW_DISK.commit_latency, Duration::from_millis(1500));
+    assert_puts_succeed_on_slow_disks(Duration::from_millis(1500));
 }
 
-/// A put waits for up to four commits, and no faster peer is free.
-fn assert_puts_succeed(commit_latency: Duration, request_timeout: Duration) {
-    for slow_count in [3, 14] {
-        let options = ClusterOptions { request_timeout, ..ClusterOptions::default() };
-        run_script(options, async |cluster| {
-            cluster.start_network(14).await.unwrap();
-            wait_until_stable(cluster).await;
-            let slowness = Slowness { commit_latency, ..Slowness::default() };
-            cluster.set_slowness(&list_peers(cluster)[..slow_count], slowness);
-            let load = start_appends(cluster, FAILURE_TIMEOUT / 4);
-            cluster.sleep(10 * FAILURE_TIMEOUT).await;
-            let mut failure_count = 0;
-            for index in 0..40 {
-                let put = build_put(cluster, &format!("checked/{index}"));
-                failure_count += usize::from(cluster.write(13, put).await.is_err());
-            }
-            assert_eq!(failure_count, 0, "puts fail with {slow_count} slow disks");
-            load.kill();
-            cluster.set_slowness(&list_peers(cluster), Slowness::default());
-        });
-    }
+fn assert_puts_succeed_on_slow_disks(request_timeout: Duration) {
+    run_script(ClusterOptions { request_timeout, ..ClusterOptions::default() }, async |cluster| {
+        cluster.start_network(14).await.unwrap();
+        wait_until_stable(cluster).await;
+        cluster.set_slowness(&list_peers(cluster), SLOW_DISK);
+        let load = start_appends(cluster, FAILURE_TIMEOUT / 4);
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        let mut failure_count = 0;
+        for index in 0..40 {
+            let put = build_put(cluster, &format!("checked/{index}"));
+            failure_count += usize::from(cluster.write(13, put).await.is_err());
+        }
+        assert_eq!(failure_count, 0, "puts fail on slow disks");
+        load.kill();
+        cluster.set_slowness(&list_peers(cluster), Slowness::default());
+    });
 }
 
 /// Returns 8 puts that need a grant together.
