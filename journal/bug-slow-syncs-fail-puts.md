@@ -6,6 +6,7 @@
 bounds the time without progress, but a commit was no progress.
 
 **Fix.** A holder whose disk is slow says so in its answer to a store. Its first such answer restarts the timeout, and so do the answers to the accept.
+That applies only to timeouts of at least the failure timeout. At first it applied to all, and a put with 1.5 s then ran for over 12 s.
 
 | Option | Verdict |
 | --- | --- |

@@ -70,7 +70,9 @@ pub struct StoreRound<'a> {
     round: Round<'a, StoreFragments>,
     /// The answer of each slot, which has a promise for each key or is empty.
     promises: [Vec<KeyPromise>; SLOT_COUNT],
-    /// The slots that have answered from a slow disk.
+    /// False if the timeout is under the failure timeout. Slow commits would multiply it many times.
+    waits_for_slow_disks: bool,
+    /// The slots that have answered from a slow disk, if the write waits for those.
     slow_slots: SlotSet,
     /// Encoded again once a holder lacks a fragment.
     resent_fragments: Option<GroupFragments>,
@@ -170,6 +172,7 @@ impl<'a> StoreRound<'a> {
             authority,
             round,
             promises: Default::default(),
+            waits_for_slow_disks: operation.timeout >= coordinator.timing.failure_timeout,
             slow_slots: SlotSet::EMPTY,
             resent_fragments: None,
         }
@@ -310,6 +313,7 @@ impl<'a> StoreRound<'a> {
             self.coordinator.suspend_allowance();
         }
         if let RoundEvent::Answer(index, StoreReply { has_slow_disk: true, .. }) = event
+            && self.waits_for_slow_disks
             && !self.slow_slots.contains(index)
         {
             self.slow_slots.insert(index);
