@@ -18,3 +18,6 @@ starved CPU, and maintenance must not fail because its own peer is slow.
 
 The hang limit of a batch had gained one timeout for each 250 KB, so a stalled batch of 30 MB passed for 128 timeouts. A reviewer (a model) judged that less strict.
 Such a timeout is now granted only after one in which the coordinator sent 16 KiB of foreground traffic, to puts as well.
+
+Once [slow commits counted as progress](bug-slow-syncs-fail-puts.md), seed 4 at 80c137c2 exceeded the limit. Its batch deleted one key twice, among 5 holders whose commits took 1.2 timeouts, and single
+puts took 9 s there. The limit was that of one write, although a batch runs the writes of one key one after the other. Each repetition of a key now adds that limit again, but only for the time in which a disk is slow.

@@ -53,11 +53,13 @@ struct HangLimit {
     timeout_count: usize,
     /// The further timeouts that the request may spend sending.
     transfer_timeout_count: usize,
+    /// Those that it may spend while a disk is slow. A batch commits the writes of one key one after the other.
+    commit_timeout_count: usize,
 }
 
 impl HangLimit {
     fn from_timeout_count(timeout_count: usize) -> HangLimit {
-        HangLimit { timeout_count, transfer_timeout_count: 0 }
+        HangLimit { timeout_count, transfer_timeout_count: 0, commit_timeout_count: 0 }
     }
 }
 
@@ -148,10 +150,19 @@ impl Cluster {
     fn compute_write_limit(&self, writes: &[WriteRequest], timeout: Duration) -> HangLimit {
         let scale = timeout.div_duration_f64(self.0.options.request_timeout).ceil() as usize;
         let value_bytes: usize = writes.iter().flat_map(|x| &x.write.value).map(Bytes::len).sum();
+        let mut keys = Vec::from_iter(writes.iter().map(|request| &request.write.key));
+        keys.sort();
+        let repetition_count =
+            keys.chunk_by(PartialEq::eq).map(|run| run.len() - 1).max().unwrap_or(0);
         HangLimit {
+            commit_timeout_count: HANG_TIMEOUT_COUNT * scale * repetition_count,
             timeout_count: HANG_TIMEOUT_COUNT * scale,
             transfer_timeout_count: value_bytes / VALUE_BYTES_PER_TIMEOUT,
         }
+    }
+
+    fn has_slow_disk(&self) -> bool {
+        self.0.state.lock().peers.iter().any(|peer| !peer.slowness.commit_latency.is_zero())
     }
 
     /// Reads `key` through `peer`.
@@ -248,6 +259,8 @@ impl Cluster {
                 let is_sending = get_sent_bytes() >= previous_bytes + MIN_TRANSFER_BYTES;
                 if is_sending && limit.transfer_timeout_count > 0 {
                     limit.transfer_timeout_count -= 1;
+                } else if limit.commit_timeout_count > 0 && cluster.has_slow_disk() {
+                    limit.commit_timeout_count -= 1;
                 } else {
                     limit.timeout_count -= 1;
                 }
