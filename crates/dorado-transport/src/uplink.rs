@@ -57,7 +57,7 @@ const SHORT_INTERVAL: Duration = Duration::from_secs(2);
 /// The interval while the estimate rises. Each probe doubles the rate at most.
 const RISING_INTERVAL: Duration = Duration::from_millis(200);
 const LONG_INTERVAL: Duration = Duration::from_secs(300);
-/// The long interval after an overflow, whose cause may be brief. It doubles with each use.
+/// The long interval after the estimate has fallen. The cause may be brief, such as a busy CPU. It doubles with each use.
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(8);
 /// The fraction of the carried rate that the limiter takes after an overflow, so that the queue drains.
 const DRAIN_FACTOR: f64 = 0.9;
@@ -161,6 +161,49 @@ impl Estimator {
         self.samples.push_back(sample);
         self.get_estimate()
             .is_some_and(|estimate| estimate.max(sample) < MAX_SAMPLE_RATIO * estimate.min(sample))
+    }
+}
+
+/// Chooses the time until each probe, with no clock.
+struct ProbeSchedule {
+    short_interval_count: u32,
+    long_interval: Duration,
+    is_rising: bool,
+}
+
+impl Default for ProbeSchedule {
+    fn default() -> ProbeSchedule {
+        ProbeSchedule { short_interval_count: 0, long_interval: LONG_INTERVAL, is_rising: false }
+    }
+}
+
+impl ProbeSchedule {
+    fn take_interval(&mut self) -> Duration {
+        if std::mem::take(&mut self.is_rising) {
+            RISING_INTERVAL
+        } else if self.short_interval_count < MAX_SHORT_INTERVAL_COUNT {
+            SHORT_INTERVAL
+        } else {
+            self.short_interval_count = 0;
+            let next_interval = LONG_INTERVAL.min(2 * self.long_interval);
+            std::mem::replace(&mut self.long_interval, next_interval)
+        }
+    }
+
+    /// Passes the result of a probe to `estimator`.
+    fn record_probe(&mut self, estimator: &mut Estimator, train: Option<Train>) {
+        let earlier_samples = estimator.samples.clone();
+        let earlier_estimate = estimator.get_estimate().unwrap_or(estimator.limit);
+        let is_confirmed = train.is_some_and(|train| estimator.record_train(train));
+        // The median follows within 3 samples, and they cannot double beyond the limit.
+        self.is_rising = estimator.samples != earlier_samples && estimator.is_rising();
+        self.short_interval_count = match is_confirmed {
+            true => MAX_SHORT_INTERVAL_COUNT,
+            false => self.short_interval_count + u32::from(!self.is_rising),
+        };
+        if estimator.get_estimate().is_some_and(|rate| MAX_SAMPLE_RATIO * rate < earlier_estimate) {
+            self.long_interval = RECOVERY_INTERVAL;
+        }
     }
 }
 
@@ -279,34 +322,18 @@ pub(crate) async fn run_uplink_probes(shared: Arc<Shared>, link_share: Arc<LinkS
     let (limiter, mut overflow_rate) = (&link_share.limiter, link_share.overflow_rate.subscribe());
     let limit = limiter.get_bytes_per_second();
     let mut estimator = Estimator { limit, samples: VecDeque::new() };
-    let (mut short_interval_count, mut long_interval) = (0, LONG_INTERVAL);
-    let mut is_rising = false;
+    let mut schedule = ProbeSchedule::default();
     loop {
-        let interval = if std::mem::take(&mut is_rising) {
-            RISING_INTERVAL
-        } else if short_interval_count < MAX_SHORT_INTERVAL_COUNT {
-            SHORT_INTERVAL
-        } else {
-            short_interval_count = 0;
-            let next_interval = LONG_INTERVAL.min(2 * long_interval);
-            std::mem::replace(&mut long_interval, next_interval)
-        };
+        let interval = schedule.take_interval();
         tokio::select! {
             train = wait_and_probe(&shared, limiter, interval, estimator.get_probe_rate()) => {
-                let earlier_samples = estimator.samples.clone();
-                let is_confirmed = train.is_some_and(|train| estimator.record_train(train));
-                // The median follows within 3 samples, and they cannot double beyond the limit.
-                is_rising = estimator.samples != earlier_samples && estimator.is_rising();
-                short_interval_count = match is_confirmed {
-                    true => MAX_SHORT_INTERVAL_COUNT,
-                    false => short_interval_count + u32::from(!is_rising),
-                };
+                schedule.record_probe(&mut estimator, train);
                 tracing::debug!(?train, samples = ?estimator.samples, "probed the uplink");
             }
             Ok(()) = overflow_rate.changed() => {
                 let carried_rate = *overflow_rate.borrow_and_update();
                 estimator.record_overflow(carried_rate);
-                (short_interval_count, long_interval) = (0, RECOVERY_INTERVAL);
+                schedule = ProbeSchedule { long_interval: RECOVERY_INTERVAL, ..Default::default() };
                 tracing::debug!(carried_rate, "the uplink's queue has overflowed");
             }
         }
@@ -323,11 +350,30 @@ mod tests {
 
     const LIMIT: f64 = 2_500_000.0;
 
-    /// Probes a link of `link_rate`, and returns true if that confirms the estimate.
-    fn probe_link(estimator: &mut Estimator, link_rate: f64) -> bool {
+    fn send_train(estimator: &Estimator, link_rate: f64) -> Train {
         let send_seconds = 80_000.0 / estimator.get_probe_rate();
         let answer_seconds = send_seconds.max(80_000.0 / link_rate);
-        estimator.record_train(Train { byte_count: 80_000, send_seconds, answer_seconds })
+        Train { byte_count: 80_000, send_seconds, answer_seconds }
+    }
+
+    /// Probes a link of `link_rate`, and returns true if that confirms the estimate.
+    fn probe_link(estimator: &mut Estimator, link_rate: f64) -> bool {
+        estimator.record_train(send_train(estimator, link_rate))
+    }
+
+    #[test]
+    fn estimate_recovers_soon_from_a_slow_start_and_is_then_probed_rarely() {
+        let estimator = &mut Estimator { limit: LIMIT, samples: VecDeque::new() };
+        let (mut schedule, mut time) = (ProbeSchedule::default(), Duration::ZERO);
+        let mut probes = Vec::new();
+        while time.as_secs() < 1200 {
+            time += schedule.take_interval();
+            let train = send_train(estimator, if time.as_secs() < 10 { 40_000.0 } else { LIMIT });
+            schedule.record_probe(estimator, Some(train));
+            probes.push((time.as_secs(), estimator.get_estimate()));
+        }
+        let recovery = probes.iter().find(|(_, estimate)| *estimate == Some(LIMIT)).unwrap();
+        assert!(recovery.0 < 20 && probes.len() < 25, "{probes:?}");
     }
 
     fn settle_estimate(estimator: &mut Estimator, link_rate: f64) -> Option<u64> {
