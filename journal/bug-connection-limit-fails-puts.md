@@ -29,6 +29,26 @@ pairs of simultaneous runs on overloaded CPUs:
 
 Another eviction order has not been tried, such as one that keeps the connections to holders before those of gossip and witnesses.
 
+## A regression, and a second attempt
+
+The same 36 peers, on 3 cores that were not saturated where that was sampled. Each row is one run, and a round is one put through each peer.
+
+| Build | Round trip, ms | Load | Failed puts |
+| --- | --- | --- | --- |
+| With the [order of sockets](bug-cold-scans-wait-for-connections.md), on 5 cores | 40 | 60 s | 0 of 1,044 |
+| d77054e3 | 120 | 60 s | 0 of 504, in rounds of 4.3 s |
+| f68c0efd, before that order | 120 | 60 s | 146 of 216 |
+| With it | 120 | 60 s | 91 of 216 |
+| d77054e3 | 120 | 2 or 3 rounds, while the ranges still spread | 2 of 108 |
+| With that order | 120 | The same | 30 of 72 |
+| Without 5e1afca4's faster eviction | 120 | The same | 30 of 72 |
+| Without its room for introductions and its exemption of relays | 120 | The same | 25 of 72 |
+| Without its faster eviction and its room for introductions | 120 | The same | 11 of 72 |
+
+So it is worse than in d77054e3, and no single change explains that. In a trace, all peers were at their limits at once: of 8,800 dials, 7,200 were in the control class, and 4,700 connections were refused.
+Most connections had calls in progress, so another eviction order would not have helped. Live peers were then reported dead, and the reconfigurations made more control dials.
+Whether the control traffic has grown since d77054e3 was not measured.
+
 ## Cost
 
 A packet with the forged source address of one of the last 1,024 punched paths can take a handshake slot.

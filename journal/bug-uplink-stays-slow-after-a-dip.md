@@ -15,6 +15,8 @@ have taken over half a minute.
 
 In one run of the tester's script, the estimate was 2.0 MB/s at 7 s after the link's return, and puts took 0.1 s from 6 s on.
 
-## Test
+Another form showed on busy CPUs: the first probes gave a peer 6% of its link, and the next was due after 5 minutes. Any fall of the estimate now restarts the long intervals at 8 s, which costs a slow peer 6 more probes.
 
-`marker_of_an_uplink_probe_does_not_wait_for_the_upload_limit`. The shorter interval has none.
+## Tests
+
+`marker_of_an_uplink_probe_does_not_wait_for_the_upload_limit` and `estimate_recovers_soon_from_a_slow_start_and_is_then_probed_rarely`.
