@@ -62,6 +62,9 @@ pub(crate) struct RelayShare {
     /// Its rate is the uplink of this peer's relay.
     pub limiter: Arc<RateLimiter>,
     controller: Mutex<ShareController>,
+    /// The last rate that the relay has named.
+    #[cfg(test)]
+    pub named_rate: Mutex<Option<u64>>,
 }
 
 impl RelayShare {
@@ -69,16 +72,15 @@ impl RelayShare {
         RelayShare {
             limiter: RateLimiter::new(INACTIVE_BYTES_PER_SECOND as u64),
             controller: Mutex::new(ShareController::new(Instant::now())),
+            #[cfg(test)]
+            named_rate: Mutex::default(),
         }
-    }
-
-    #[cfg(test)]
-    pub fn get_share(&self) -> f64 {
-        self.controller.lock().share
     }
 
     /// Lowers the rate to `bytes_per_second`, from which it grows as after a queue.
     pub fn lower_rate(&self, bytes_per_second: u64) {
+        #[cfg(test)]
+        self.named_rate.lock().replace(bytes_per_second);
         let share = (bytes_per_second as f64 / self.limiter.get_bytes_per_second()).max(MIN_SHARE);
         let controller = &mut *self.controller.lock();
         if share < controller.share {

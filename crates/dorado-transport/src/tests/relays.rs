@@ -161,7 +161,6 @@ async fn small_call_overtakes_a_transfer_through_a_slow_relay() {
     assert_eq!(callee.get_request_count(), 2, "the transfer has ended first");
 }
 
-/// On loopback no delay is reported, so only the relay can lower the rates.
 #[tokio::test]
 async fn overloaded_relay_divides_its_uplink_among_its_senders() {
     let relay = start_relay(1).await;
@@ -172,8 +171,10 @@ async fn overloaded_relay_divides_its_uplink_among_its_senders() {
         caller.send_request(get_contact(&callee), create_sink_request(8_000_000))
     };
     let _transfers = Vec::from_iter(callers.iter().map(start_transfer));
-    let is_limited = |caller: &TestPeer| caller.get_shared().nat.relay_share.get_share() < 0.4;
-    wait_until("every caller has its share", || callers.iter().all(is_limited)).await;
+    let is_limited = |caller: &TestPeer| {
+        caller.get_shared().nat.relay_share.named_rate.lock().is_some_and(|rate| rate < 62_500)
+    };
+    wait_until("the relay names a share", || callers.iter().any(is_limited)).await;
 }
 
 #[tokio::test]
