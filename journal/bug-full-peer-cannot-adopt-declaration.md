@@ -17,7 +17,8 @@ A later trace showed the same for a store whose limit equals its size: its recor
 ## Fix
 
 A merge no longer needs the move. The peer saves the archive's record, and its remaining originals count as rows of that archive. A release deletes them, as many
-at a time as fit, and the coordinator repeats the request. Only the installation still waits for the move.
+at a time as fit, and the coordinator repeats the request. Only the installation still waits for the move. A closure of
+the merged keys waits up to 20 failure timeouts: on one seed it outlasted the request's timeout, probably because the full peer was the range's leader.
 
 | Other options | Why not |
 | --- | --- |

@@ -166,6 +166,11 @@ impl Recovery {
             descriptor.can_close_loss(loss)
                 || may_split && descriptor.find_closure_split_key(loss).is_some()
         };
+        // A full leader may not have adopted the descriptor, so the split and the closure each wait for a takeover.
+        let timeout = match may_split {
+            true => self.timeout.max(self.ring.timing.recovery_space_timeout),
+            false => self.timeout,
+        };
         let mut lowest_open_count = usize::MAX;
         let mut progress_time = self.ring.runtime.now();
         loop {
@@ -187,7 +192,7 @@ impl Recovery {
             if open.len() < lowest_open_count {
                 lowest_open_count = open.len();
                 progress_time = self.ring.runtime.now();
-            } else if self.ring.runtime.now() >= progress_time + self.timeout {
+            } else if self.ring.runtime.now() >= progress_time + timeout {
                 return Err(RequestError::Unavailable(format!(
                     "range {:?} has not decided to close the loss: {} of its holders can vote",
                     first.rectangle, first.voter_count
