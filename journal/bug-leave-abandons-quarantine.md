@@ -1,6 +1,6 @@
 # `leave` succeeded although the quarantine had required fragments
 
-**Found by** a developer (a model), by reading, and reproduced in the simulator.
+**Found by** a developer (a model), by reading.
 
 **Cause.** A peer with quarantined files leaves a range only once that is healthy. A salvage that loses the manifest or a batch forgets the ranges. If the peer has been replaced, and its rows are
 unreadable, nothing brings them back, so it had nothing to wait for.

@@ -2,7 +2,7 @@
 
 **Found by** an independent reviewer (a model), as a gap in the [proofs](indistinguishable-executions.md): a range must serve with 12 holders, but served with 9.
 
-**How it showed.** In the simulator, 9 to 11 snapshots or former holders served old values while the other holders were off. Clones of 4 holders gave both sides of a partition a quorum.
+**How it showed.** By the rules, 9 to 11 snapshots or former holders could serve old values while the other holders were off. In the simulator, clones of 4 holders gave both sides of a partition a quorum.
 
 **Cause.** A restarted holder trusted its disk without 5 of its witnesses. In a small network, those are the very holders that know better.
 
