@@ -22,7 +22,7 @@ const START_CONTENTION: f64 = 0.8;
 const MIN_REQUEST_AGE: Duration = Duration::from_secs(1);
 /// The contention at which such a request renews the shedding.
 const MIN_CONTENTION: f64 = 0.2;
-/// Without a renewal, the share of refusals falls to 0 in this time. No refusal lowers the ratio that other programs cause.
+/// Without a renewal, the share of refusals falls to 0 in the second half of this time. No refusal lowers the ratio that other programs cause.
 const SHEDDING_RETENTION: Duration = Duration::from_secs(20);
 
 /// The cumulative times of the thread that runs a peer's tasks.
@@ -95,7 +95,8 @@ impl ContentionMeter {
         if self.get_contention() >= min_contention && get_request_age() >= MIN_REQUEST_AGE {
             self.shedding_end = now + SHEDDING_RETENTION;
         }
-        let max_share = self.shedding_end.saturating_sub(now).div_duration_f64(SHEDDING_RETENTION);
+        let remaining_time = self.shedding_end.saturating_sub(now);
+        let max_share = remaining_time.div_duration_f64(SHEDDING_RETENTION / 2).min(1.0);
         let wait_ratio = self.get_wait_ratio().min(MAX_WAIT_RATIO * (1.0 + max_share) / 2.0);
         let [wait_ratio, max_ratio] =
             [wait_ratio, MAX_WAIT_RATIO].map(|ratio| (ratio * 1e3) as usize);
@@ -155,7 +156,7 @@ mod tests {
             let mut process = Process::default();
             assert_eq!(process.run_load(times, 3000, 5), 0);
             process.meter.handle_holder_refusal(process.now);
-            assert!(process.run_load(times, 0, 1).abs_diff(expected_percent) <= 8);
+            assert_eq!(process.run_load(times, 0, 5), expected_percent);
             assert_eq!(process.run_load(times, 0, 20), 0);
         }
     }
@@ -175,7 +176,7 @@ mod tests {
     fn shedding_ends_without_slow_requests_although_other_programs_keep_the_cpu_busy() {
         let mut process = Process::default();
         assert_eq!(process.run_load([0.015, 0.95], 1000, 5), 100);
-        assert!((35..70).contains(&process.run_load([0.015, 0.95], 0, 10)));
-        assert_eq!(process.run_load([0.015, 0.95], 0, 11), 0);
+        assert!((35..70).contains(&process.run_load([0.015, 0.95], 0, 15)));
+        assert_eq!(process.run_load([0.015, 0.95], 0, 6), 0);
     }
 }
