@@ -10,3 +10,8 @@
 **Cost.** A table with `Wind Dir` above short values needs the flag. One case of `rows_around_the_header_give_names_and_units` had `1.5 NW` exactly below `Air Temp`, and now has an unaligned row.
 
 **Tests.** `aligned_words_that_no_value_spans_may_be_one_name_or_two` and the test after it.
+
+## Rows without padding
+
+An independent tester (a model) found that `wind rain` was joined again if the last column was blank and no row had two consecutive spaces. Such rows counted as unaligned. The header's padding now
+counts too, unless a name has more values below it than there are rows. The case is in `aligned_words_that_no_value_spans_may_be_one_name_or_two`.

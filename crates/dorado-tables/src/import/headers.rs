@@ -35,9 +35,12 @@ const PART_NAMES: [&str; 6] = ["year", "month", "day", "hour", "minute", "second
 const DAY_NAMES: &[&str] =
     &["d", "dd", "dy", "dom", "doy", "dayofmonth", "tag", "jour", "dia", "hour"];
 // Most of these also name fields, such as a minimum or a relative humidity.
-const HOUR_NAMES: &[&str] = &["hour", "hr", "hh", "hhmm", "stunde", "heure", "hora"];
+const HOUR_NAMES: &[&str] = &[
+    "hour", "hr", "hh", "hh12", "hh24", "h24", "hhmm", "hhmi", "hhnn", "hh24mi", "hhmmss",
+    "hh24miss", "stunde", "heure", "hora",
+];
 const DURATION_NAMES: &[&str] = &["hours", "hrs", "h"];
-const MINUTE_NAMES: &[&str] = &["minute", "minutes", "min", "mins", "mi", "mm", "mn"];
+const MINUTE_NAMES: &[&str] = &["minute", "minutes", "min", "mins", "mi", "mm", "mn", "nn", "ii"];
 const SECOND_NAMES: &[&str] = &["second", "seconds", "sec", "secs", "ss"];
 const MERIDIEM_NAMES: &[&str] = &["ampm", "meridiem"];
 
@@ -197,6 +200,9 @@ pub fn check_next_time_part(
         return Ok(());
     };
     let mut previous = normalize_part_name(last);
+    if previous == "dd" {
+        previous = "day".into();
+    }
     let is_date = previous == "day" || DATE_NAMES.contains(&previous.as_str());
     let is_next_part = |header: &&String| {
         let name = normalize_part_name(header);

@@ -2,6 +2,8 @@
 //!
 //! Beside whole dates, such a cell is what remains of a row that was cut off.
 
+use std::ops::RangeInclusive;
+
 use jiff::{civil::Date, fmt::strtime};
 
 use super::time_reader::is_time;
@@ -11,6 +13,11 @@ const MONTH_PATTERNS: [&str; 13] = [
     "%B %Y", "%b-%Y", "%B-%Y",
 ];
 const MAX_MONTH_BYTES: usize = "September 2026".len();
+/// Other numbers of four digits are more likely to be fractions.
+const PLAUSIBLE_YEARS: RangeInclusive<i16> = 1600..=2200;
+/// The words of a header that name another division of the year.
+const OTHER_PERIOD_WORDS: &str = "w ww www wk cw kw week weeks weekly isoweek yearweek yyyyww woche \
+    kalenderwoche semaine semana q qq qtr quarter yyyyq quartal trimestre season pentad dekad doy ddd";
 
 /// Returns the pattern of `text` and its first day, if it is a month with a year of four digits.
 pub fn parse_month(text: &str) -> Option<(&'static str, Date)> {
@@ -27,31 +34,65 @@ pub fn parse_month(text: &str) -> Option<(&'static str, Date)> {
     })
 }
 
+/// Returns true for two numbers of which one has four digits, as in `2026-37` and `0.2500`.
+fn has_month_shape(text: &str) -> bool {
+    text.split_once(['-', '/', '.']).is_some_and(|(left, right)| {
+        left.bytes().chain(right.bytes()).all(|byte| byte.is_ascii_digit())
+            && matches!((left.len(), right.len()), (4, 1..=3) | (1..=3, 4))
+    })
+}
+
 /// What the times of a file show about months.
 #[derive(Default)]
 pub struct MonthTimes {
-    has_whole_date: bool,
-    first_pattern: Option<&'static str>,
-    /// True if some month cannot be a season of two years, as `2001-02` can.
-    excludes_seasons: bool,
+    /// True if some time is a whole date, or has the shape of a month without being one.
+    has_other_time: bool,
+    /// The pattern and the year of the first month.
+    first_month: Option<(&'static str, i16)>,
+    month_count: u64,
+    /// The months that may be a season of two years, as `2001-02` may.
+    season_count: u64,
+    has_several_years: bool,
+    /// True if some month is after the fourth, which no quarter is.
+    has_late_month: bool,
+    has_leading_zero: bool,
 }
 
 impl MonthTimes {
     pub fn add_time(&mut self, text: &str) {
-        if self.has_whole_date {
+        if self.has_other_time {
             return;
         }
         let Some((pattern, date)) = parse_month(text) else {
-            self.has_whole_date = is_time(text);
+            self.has_other_time = has_month_shape(text) || is_time(text);
             return;
         };
-        self.first_pattern.get_or_insert(pattern);
-        self.excludes_seasons |=
-            !pattern.ends_with("%m") || (date.year() + 1) % 100 != i16::from(date.month());
+        let is_padded = text.len() == "01.2026".len();
+        self.has_other_time =
+            !PLAUSIBLE_YEARS.contains(&date.year()) || pattern == "%m.%Y" && !is_padded;
+        self.has_several_years |=
+            self.first_month.get_or_insert((pattern, date.year())).1 != date.year();
+        self.month_count += 1;
+        self.season_count += u64::from(
+            pattern.ends_with("%m") && (date.year() + 1) % 100 == i16::from(date.month()),
+        );
+        self.has_late_month |= date.month() > 4;
+        self.has_leading_zero |= is_padded && date.month() < 10;
     }
 
-    /// Returns the pattern of the times, if they are months.
-    pub fn infer_pattern(&self) -> Option<&'static str> {
-        self.first_pattern.filter(|_| self.excludes_seasons && !self.has_whole_date)
+    /// Returns the pattern of the times, if they are months and cannot be weeks, quarters, seasons or decimal
+    /// numbers.
+    pub fn infer_pattern(&self, time_headers: &[String]) -> Option<&'static str> {
+        let (pattern, _) = self.first_month.filter(|_| !self.has_other_time)?;
+        let header = time_headers.join(" ").to_lowercase();
+        let names_other_period = (header.split(|c: char| !c.is_alphabetic()))
+            .any(|word| OTHER_PERIOD_WORDS.split(' ').any(|other| other == word));
+        let may_be_quarters =
+            !self.has_late_month && (self.has_several_years || !self.has_leading_zero);
+        let is_ambiguous = names_other_period
+            || may_be_quarters
+            || 2 * self.season_count > self.month_count
+            || pattern == "%m.%Y" && !self.has_leading_zero;
+        (!pattern.contains("%m") || !is_ambiguous).then_some(pattern)
     }
 }

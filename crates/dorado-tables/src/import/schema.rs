@@ -42,8 +42,8 @@ pub fn infer_schema(profile: &FileProfile, options: &ImportOptions) -> ImportSch
         confirms_decimal_mark: decimal_mark
             .is_some_and(|mark| profile.column_marks.contains(&(index, mark))),
     };
-    let month_pattern =
-        profile.months.infer_pattern().filter(|_| options.time.format == TimeFormat::Automatic);
+    let month_pattern = (profile.months.infer_pattern(&profile.time_headers))
+        .filter(|_| options.time.format == TimeFormat::Automatic);
     ImportSchema {
         month_pattern,
         date_order: options.time.date_order.or_else(|| infer_date_order(profile)),

@@ -155,6 +155,7 @@ impl<'a> TimeReader<'a> {
             Err(reason) => return Ok(Err(reason)),
         };
         let text = layout.join_time(cells, time_of_day.as_deref());
+        check_fractions(&text, time_of_day.as_deref())?;
         if self.options.time_columns.is_empty() {
             check_unused_time_of_day(&text, layout, cells, self.schema.may_have_meridiem)?;
             if !text.is_empty() {
@@ -399,6 +400,31 @@ impl<'a> TimeReader<'a> {
         }
         Ok(())
     }
+}
+
+/// Fails if the parser would take a fraction in `time` for the next part: `2026-1-2.5` is not 05:00. `hour` is the
+/// result of [`TimeReader::convert_hour`], whose minutes must not precede a column of minutes.
+fn check_fractions(time: &str, hour: Option<&str>) -> anyhow::Result<()> {
+    let has_fraction = |part: &str| {
+        part.split_once(['.', ',']).is_some_and(|(integer, fraction)| {
+            integer.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit())
+                && fraction.bytes().any(|digit| digit != b'0')
+        })
+    };
+    let mut date_parts = time.split(' ').next().unwrap_or_default().split(['-', '/']);
+    ensure!(
+        !(date_parts.clone().any(has_fraction)
+            && date_parts.clone().count() == 3
+            && date_parts.next().is_some_and(|part| part.starts_with(char::is_numeric))),
+        "the date of time {} has a fraction: write whole days and a time of day, or set --time-format",
+        quote_text(time)
+    );
+    ensure!(
+        !hour.is_some_and(|hour| hour.contains(':') && time.contains(&format!("{hour}:"))),
+        "the hour of time {} has a fraction, and a minute follows: set --time-column without the minute",
+        quote_text(time)
+    );
+    Ok(())
 }
 
 /// Fails for `130` and `1530.5`. In their columns, `15` is not 15:00.

@@ -674,6 +674,8 @@ fn aligned_words_that_no_value_spans_may_be_one_name_or_two() {
     let alternating = "time              vent neig  t\n2026-01-13 11:00        0.4  1\n\
                        2026-01-13 11:10   3.5       2\n";
     assert_refused(alternating, &create_options(), "may be one name or several");
+    let unpadded = "time             wind rain\n2025-01-01T00:00 12.0\n2025-01-01T01:00 12.1\n";
+    assert_refused(unpadded, &create_options(), "may be one name or several");
 }
 
 #[test]

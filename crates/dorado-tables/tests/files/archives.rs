@@ -55,6 +55,47 @@ fn month_is_no_time_beside_dates_or_if_it_may_be_a_season_or_have_a_day() {
 }
 
 #[test]
+fn weeks_quarters_seasons_and_decimal_numbers_are_no_months() {
+    for (header, times) in [
+        ("date", "2025-11 2025-12 2025-13"),
+        ("date", "11/2025 12/2025 13/2025"),
+        ("date", "2025-00 2025-01 2025-07"),
+        ("date (YYYY-WW)", "2025-01 2025-12"),
+        ("time (year-week)", "2025-01 2025-12"),
+        ("date", "2024-03 2024-04 2025-01"),
+        ("date", "2025-1 2025-4"),
+        ("date", "2001-02 2002-03 2001-11"),
+        ("time", "1.2000 7.2000"),
+        ("time", "01.2500 07.5000"),
+        ("time", "10.1990 11.2000"),
+    ] {
+        let rows = String::from_iter(times.split(' ').map(|time| format!("{time},1\n")));
+        let result = import_bytes(format!("{header},t\n{rows}"), &create_options());
+        assert!(!format!("{result:?}").contains("8812/"), "{times}: {result:?}");
+    }
+}
+
+#[test]
+fn fraction_of_a_date_and_unused_part_of_a_time_are_refused() {
+    for (contents, expected) in [
+        ("year,month,day,t\n2025,1,2,1\n2025,1,2.5,1\n", "has a fraction"),
+        ("year,month,day,t\n2025.0,1.0,2.5,1\n", "has a fraction"),
+        ("year;month;day;t\n2025;1;2,5;1\n", "has a fraction"),
+        ("year,month,t\n2025,1.5,1\n", "has a fraction"),
+        ("date,t\n2025-01-02.5,1\n", "has a fraction"),
+        ("year,month,day,hour,minute,t\n2025,1,2,9.75,10,1\n", "has a fraction"),
+        ("YYYY,MM,DD,HH24,MI,t\n2025,01,02,09,30,1\n", "--time-column YYYY,MM,DD,HH24"),
+        ("yyyy,mm,dd,hh,nn,t\n2025,01,02,09,30,1\n", "--time-column yyyy,mm,dd,hh,nn"),
+    ] {
+        let result = import_bytes(contents, &create_options());
+        assert!(
+            result.as_ref().is_err_and(|error| error.contains(expected)),
+            "{contents}: {result:?}"
+        );
+    }
+}
+
+#[test]
 fn each_header_of_ndbc_has_its_time_and_missing_values() {
     let options = ImportOptions { time: Default::default(), ..create_options() };
     for (header, time, expected) in [

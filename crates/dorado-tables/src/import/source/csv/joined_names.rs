@@ -30,8 +30,14 @@ pub fn check_joined_names(
             values_by_name[index].push(value);
         }
     }
+    // A row needs no padding if its values fill their columns, and only its last cells are blank.
+    let fits_columns = (values_by_name.iter().enumerate())
+        .all(|(index, values)| time_indices.contains(&index) || values.len() <= data_lines.len());
+    let has_padding = fits_columns
+        && header.positions.array_windows().any(|[a, b]| b.start > a.end + 1)
+        || data_lines.iter().any(|line| line.contains("  "));
     // Rows that are not aligned with the header cannot show a blank cell, so their widths have decided.
-    if 2 * named_count < value_count || !data_lines.iter().any(|line| line.contains("  ")) {
+    if 2 * named_count < value_count || !has_padding {
         return Ok(());
     }
     let mut split_names = Vec::new();
