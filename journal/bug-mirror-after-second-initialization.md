@@ -15,3 +15,15 @@ holder must remain. Otherwise every row is protected. If the holders cannot be f
 **Cost.** Up to 17 small requests for each run. Emptied stores that keep their `peer.key` are missed if all 16 keys' ranges have purged since.
 
 **Tests.** `mirror_keeps_its_rows_after_an_initialization_from_a_snapshot`, `network_is_continued_only_with_an_earlier_version_or_holder`.
+
+## An expiry passed for an initialization
+
+**Found by** an independent tester (a model), in this fix. An expired key leaves no tombstone, so its base goes back to the range's purged counter. Once all samples had expired, the mirror protected every
+row, and kept the deleted and outdated readings of all stations.
+
+**Fix.** If a key has gone back, a scan of that key gives its expiry time, and an expired key leaves the sample. That alone would weaken the check, because a large station has nearly all samples. So the
+sample also has the last reading of 16 stations. If all of these have expired too, only the holders decide.
+
+**Cost.** Up to 16 more requests for each run, and one scan for each key that has gone back.
+
+**Tests.** `mirror_follows_a_delete_after_its_sampled_keys_have_expired`, `sample_has_the_last_reading_of_a_small_station`.

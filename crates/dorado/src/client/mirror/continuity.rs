@@ -9,9 +9,10 @@ use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
 };
 
-use dorado_client::{Client, ClientError, KeyBase};
+use dorado_client::{Client, ClientError, KeyBase, ScanParameters, Timestamp};
 use dorado_core::Version;
-use futures::future::join_all;
+use dorado_readings::split_reading_key;
+use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
 const MAX_SAMPLE_COUNT: usize = 16;
@@ -25,20 +26,54 @@ pub struct Continuity {
     holder_ids: BTreeSet<String>,
 }
 
-/// Keeps the versions of those keys that have the lowest hashes.
+/// Keeps the versions of those keys that have the lowest hashes. As they may all expire, it also keeps that of the
+/// last reading of those stations that have the lowest hashes.
 #[derive(Default)]
-pub struct VersionSample(BTreeMap<u64, (String, String)>);
+pub struct VersionSample {
+    by_key_hash: BTreeMap<u64, (String, String)>,
+    by_station_hash: BTreeMap<u64, (String, String)>,
+}
 
 impl VersionSample {
     pub fn add_version(&mut self, key: &str, version: &str) {
-        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(key);
-        if self.0.len() < MAX_SAMPLE_COUNT || self.0.keys().next_back() >= Some(&hash) {
-            self.0.insert(hash, (key.into(), version.into()));
-        }
-        if self.0.len() > MAX_SAMPLE_COUNT {
-            self.0.pop_last();
+        let add_to_map = |map: &mut BTreeMap<u64, (String, String)>, name: &str| {
+            let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(name);
+            if (map.len() < MAX_SAMPLE_COUNT || map.keys().next_back() >= Some(&hash))
+                && map.get(&hash).is_none_or(|(other, _)| other.as_str() <= key)
+            {
+                map.insert(hash, (key.into(), version.into()));
+            }
+            if map.len() > MAX_SAMPLE_COUNT {
+                map.pop_last();
+            }
+        };
+        add_to_map(&mut self.by_key_hash, key);
+        if let Some((station, _)) = split_reading_key(key) {
+            add_to_map(&mut self.by_station_hash, station);
         }
     }
+
+    fn list_versions(&self) -> impl Iterator<Item = &(String, String)> {
+        self.by_key_hash.values().chain(self.by_station_hash.values())
+    }
+}
+
+/// Returns true if the retention policy has expired `key`.
+async fn is_key_expired(client: &Client, key: &str) -> Result<bool, ClientError> {
+    let Some((_, time)) = split_reading_key(key) else { return Ok(false) };
+    let parameters = ScanParameters {
+        start: Some(key.into()),
+        end: Some(format!("{key}0")),
+        keys_only: true,
+        no_cache: true,
+        ..Default::default()
+    };
+    let mut scan = client.scan(&parameters).await?;
+    while scan.read_record().await?.is_some() {}
+    let expiry_time = scan.finish().await?.expired_before;
+    Ok(expiry_time
+        .and_then(|text| text.parse::<Timestamp>().ok())
+        .is_some_and(|limit| time < limit))
 }
 
 /// Returns true if `base` cannot follow `version`: each later write of a key has a higher counter.
@@ -51,24 +86,46 @@ fn precedes_version(base: &KeyBase, version: &str) -> bool {
 impl Continuity {
     pub fn add_sample(&mut self, sample: &VersionSample) {
         let mut united = VersionSample::default();
-        let pairs = sample.0.values().map(|(key, version)| (key, version));
+        let pairs = sample.list_versions().map(|(key, version)| (key, version));
         self.versions
             .iter()
             .chain(pairs)
             .for_each(|(key, version)| united.add_version(key, version));
-        self.versions = united.0.into_values().collect();
+        self.versions = united.list_versions().cloned().collect();
     }
 
     /// Returns true if a key has its earlier version, or else if none contradicts its history and an earlier holder
-    /// remains. Fails, and changes nothing, if the answer depends on holders that cannot be found.
+    /// remains. Fails if the answer depends on holders or expiry times that cannot be found.
     pub async fn check_network(&mut self, client: &Client) -> Result<bool, ClientError> {
         // One unreadable key would fail a request for all.
         let read_base = async |key: &String| client.read_bases(vec![key.clone()]).await.ok()?.pop();
         let bases = join_all(self.versions.keys().map(read_base));
         let (bases, location) = tokio::join!(bases, client.locate("0"));
+        let bases = self.remove_expired_keys(client, bases).await?;
         let holder_ids = location
             .map(|location| location.holders.into_iter().map(|holder| holder.peer_id).collect());
         self.compare_network(bases, holder_ids)
+    }
+
+    /// Returns the `bases` of the remaining keys. An expiry leaves no tombstone, so its base may go back.
+    async fn remove_expired_keys(
+        &mut self,
+        client: &Client,
+        bases: Vec<Option<KeyBase>>,
+    ) -> Result<Vec<Option<KeyBase>>, ClientError> {
+        let checks = bases.iter().zip(&self.versions).map(|(base, (key, version))| async move {
+            match base {
+                Some(base) if base.base != *version && precedes_version(base, version) => {
+                    is_key_expired(client, key).await
+                }
+                _ => Ok(false),
+            }
+        });
+        let results = try_join_all(checks).await?;
+        let mut remaining_results = results.iter();
+        self.versions.retain(|_, _| remaining_results.next() == Some(&false));
+        let pairs = bases.into_iter().zip(results);
+        Ok(pairs.filter_map(|(base, is_expired)| (!is_expired).then_some(base)).collect())
     }
 
     fn compare_network<E>(
@@ -103,6 +160,16 @@ impl Continuity {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn sample_has_the_last_reading_of_a_small_station() {
+        let format_key = |station, year| format!("{station}/{year}-01-01T00:00:00.000Z");
+        let (mut sample, mut continuity) = (VersionSample::default(), Continuity::default());
+        (1000..9000).for_each(|year| sample.add_version(&format_key("large", year), "1"));
+        (2001..=2002).rev().for_each(|year| sample.add_version(&format_key("small", year), "1"));
+        continuity.add_sample(&sample);
+        assert!(continuity.versions.contains_key(&format_key("small", 2002)));
+    }
 
     #[test]
     fn network_is_continued_only_with_an_earlier_version_or_holder() {
