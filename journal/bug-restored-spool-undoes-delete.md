@@ -17,3 +17,14 @@ so each spool has an id. One counter for all would have taken every such file fo
 **Cost.** One commit of the store for each upload, which was not timed. The spool's format has two optional members more, and keeps version 1.
 
 **Tests.** `replay_undoes_no_purged_delete_after_an_unrecognized_restore`, and `renamed_spool_is_compared_with_its_own_position`.
+
+## A restore while the peer runs
+
+**Found by** an independent tester (a model), in this fix. The next upload appended the current position to the backup, so the next start saw no rollback, and stored 10 of 10 deleted readings again.
+
+**Fix.** Before each update, and so at least once in each replay pass, the spool compares the file's inode, length and modification time with those after its own last write. If they differ, it replaces the file from memory.
+The length alone is not enough, as records often have equal lengths. A copy between that check and the append is missed.
+
+**Cost.** Two `stat` calls for each update.
+
+**Test.** `spool_that_is_restored_while_its_peer_runs_undoes_no_purged_delete`.

@@ -27,7 +27,9 @@ use tokio::{
 
 use super::{
     key_selection::{Attempt, UploadHistory},
-    spool_file::{Record, SpoolPosition, append_records, read_records, replace_records},
+    spool_file::{
+        FileFingerprint, Record, SpoolPosition, append_records, read_records, replace_records,
+    },
     spool_state::{FileUpdate, SpoolEntry, SpoolState},
     undecided::UndecidedFile,
     unreadable::{list_unreadable_spools, rename_unreadable_spool},
@@ -86,6 +88,8 @@ pub struct Spool {
     options: SpoolOptions,
     /// The highest attempt count that the store has been given.
     saved_attempt_count: Mutex<u64>,
+    /// That of the file after the last update.
+    fingerprint: Mutex<Option<FileFingerprint>>,
     /// True while the file at the spool's path is one that could not be read.
     needs_rename: AtomicBool,
     /// Locked during each update of a file. All spools of a directory share it.
@@ -114,6 +118,7 @@ impl Spool {
             needs_rename: needs_rename.into(),
             state: state.into(),
             saved_attempt_count: 0.into(),
+            fingerprint: None.into(),
             undecided_file: Arc::new(UndecidedFile::new(&options.path).into()),
             options,
         });
@@ -148,6 +153,7 @@ impl Spool {
             state: state.into(),
             options: SpoolOptions { path, max_disk_bytes },
             saved_attempt_count: 0.into(),
+            fingerprint: None.into(),
             needs_rename: false.into(),
             undecided_file: self.undecided_file.clone(),
         });
@@ -337,12 +343,20 @@ impl Spool {
                     rename_unreadable_spool(path)?;
                     spool.needs_rename.store(false, Relaxed);
                 }
+                // After an append, a backup that was copied over the file would have the current position.
+                let expected = *spool.fingerprint.lock();
+                if std::fs::metadata(path).is_ok_and(|metadata| Some(metadata.into()) != expected) {
+                    spool.state.lock().request_replacement();
+                }
                 let Some(update) = spool.state.lock().take_update() else { return Ok(()) };
                 let result = match &update {
                     FileUpdate::Append(records) => append_records(path, records),
                     FileUpdate::Replace(records) => replace_records(path, records),
                 };
-                result.inspect_err(|_| spool.state.lock().handle_failed_update(&update))
+                let fingerprint =
+                    result.inspect_err(|_| spool.state.lock().handle_failed_update(&update))?;
+                *spool.fingerprint.lock() = Some(fingerprint);
+                Ok(())
             };
             spawn_blocking(write_update).await?
         };

@@ -6,7 +6,7 @@
 use std::{
     fs::{self, File},
     io::{self, BufRead, BufReader, BufWriter, Write},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::Path,
     sync::Arc,
 };
@@ -94,15 +94,26 @@ pub fn read_records<T>(
     result.map(|()| output)
 }
 
+/// The inode, length and modification time of a file. They change when another process writes it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct FileFingerprint(u64, u64, i64, i64);
+
+impl From<fs::Metadata> for FileFingerprint {
+    fn from(metadata: fs::Metadata) -> Self {
+        FileFingerprint(metadata.ino(), metadata.len(), metadata.mtime(), metadata.mtime_nsec())
+    }
+}
+
 /// Appends encoded `records` to the existing file durably.
-pub fn append_records(path: &Path, records: &str) -> io::Result<()> {
+pub fn append_records(path: &Path, records: &str) -> io::Result<FileFingerprint> {
     let mut file = File::options().append(true).open(path)?;
     file.write_all(records.as_bytes())?;
-    file.sync_data()
+    let fingerprint = file.metadata()?.into();
+    file.sync_data().map(|()| fingerprint)
 }
 
 /// Replaces or creates the file durably, with `records`.
-pub fn replace_records(path: &Path, records: &[Record]) -> io::Result<()> {
+pub fn replace_records(path: &Path, records: &[Record]) -> io::Result<FileFingerprint> {
     let new_path = path.with_extension("new");
     let file =
         File::options().create(true).write(true).truncate(true).mode(0o600).open(&new_path)?;
@@ -113,8 +124,10 @@ pub fn replace_records(path: &Path, records: &[Record]) -> io::Result<()> {
         fs::remove_file(new_path)?;
         return Err(error);
     }
+    let fingerprint = file.metadata()?.into();
     fs::rename(new_path, path)?;
-    File::open(path.parent().expect("the path of a file has a parent"))?.sync_all()
+    File::open(path.parent().expect("the path of a file has a parent"))?.sync_all()?;
+    Ok(fingerprint)
 }
 
 #[cfg(test)]

@@ -261,6 +261,11 @@ impl SpoolState {
         Some(true)
     }
 
+    /// Makes the next update replace the file.
+    pub fn request_replacement(&mut self) {
+        self.unwritten_records = None;
+    }
+
     /// Makes the next update replace the file. Only an append can have been written in part.
     pub fn handle_failed_update(&mut self, update: &FileUpdate) {
         self.unwritten_records = None;

@@ -419,6 +419,27 @@ async fn replay_undoes_no_purged_delete_after_an_unrecognized_restore() {
     assert_restored_spool_keeps_reading_deleted(wait_for_purge).await;
 }
 
+#[tokio::test]
+async fn spool_that_is_restored_while_its_peer_runs_undoes_no_purged_delete() {
+    let fixture = Fixture::start().await;
+    let get_path = |name: &str| fixture.directory.path().join(name);
+    let format_update = |hour| format!("{UPDATE}&{LOGIN}&dateutc=2027-01-07+{hour}:00:00&UV=1");
+    fixture.assert_reply(&format_update(15), "", 200, "success").await;
+    let contents = std::fs::read_to_string(get_path("spool-0")).unwrap();
+    let (client, key) = (fixture.cluster.get_client(0), "8812/2027-01-07T15:00:00.000Z");
+    client.delete(key).await.unwrap();
+    wait_for_purge(&client, key).await;
+    // The format version and the upload.
+    let backup = Vec::from_iter(contents.trim().lines().take(2)).join("\n");
+    std::fs::write(get_path("spool-0"), backup).unwrap();
+    fixture.assert_reply(&format_update(16), "", 200, "success").await;
+    let path = get_path("spool-2");
+    std::fs::copy(get_path("spool-0"), &path).unwrap();
+    start_listener(&fixture.cluster, &fixture.directory, 2).await;
+    wait_until("the spool is empty", async || count_spooled_uploads(&path).unwrap() == 0).await;
+    assert!(client.get(key).await.unwrap().is_none(), "the replay has stored a deleted reading");
+}
+
 /// The first file is current, so its unattempted upload is stored. The second is a backup of the first.
 #[tokio::test]
 async fn renamed_spool_is_compared_with_its_own_position() {
