@@ -9,3 +9,6 @@ The group was compared with the parsers of public projects for Ecowitt and Ambie
 drop. Numbered sensors stay shared, because Weather Underground's `temp2f` is outdoors. The command names them.
 
 **Tests.** `new_login_omits_indoor_fields_and_an_existing_one_keeps_its_setting`, `indoor_group_has_the_indoor_fields_of_each_protocol_and_no_others`.
+
+An independent tester (a model) then found that a unit hid an indoor name, as in `inTemp_F`, and that `pressure_in` and `et_in` were dropped. A unit may now follow any indoor name, and more quantities
+in inches are listed. An unknown name with `_in` is still omitted, because a published reading cannot be recalled. The second test has these names.

@@ -42,8 +42,10 @@ const MEASUREMENT_PREFIXES: [&str; 14] = [
 /// The quantities that are indoors with `in` before or after their names, as in `inTemp` and `tempinf`.
 const INDOOR_QUANTITIES: &str = "temp tem temperature hum humi humidity dew dewpt dewpoint feelslike \
                                  heat heatindex vpd batt batt_25";
-/// After these, `in` is a unit.
-const INCH_QUANTITIES: [&str; 7] = ["rain", "precip", "snow", "hail", "baro", "depth", "evap"];
+/// After a word that contains one of these, `in` is a unit.
+const INCH_QUANTITIES: &str = "rain precip prcp snow hail baro press altim depth height water evap";
+/// After one of these words, `in` is a unit or means incoming radiation.
+const OUTDOOR_WORDS: &str = "et et0 eto pet slp mslp qnh swe sw lw solar radiation";
 /// A shorter secret may occur in a field by chance.
 const MIN_DISTINCTIVE_SECRET_BYTES: usize = 8;
 
@@ -211,15 +213,21 @@ fn normalize_name(label: &str) -> String {
 fn is_indoor_name(name: &str) -> bool {
     let is_quantity = |text: &str| INDOOR_QUANTITIES.split(' ').any(|quantity| quantity == text);
     let stem = name.trim_end_matches(|c: char| c.is_ascii_digit());
-    let mut stems = [Some(stem), stem.strip_suffix(['f', 'c'])].into_iter().flatten();
-    let has_affix = stems.any(|stem| {
-        let prefixed = stem.strip_prefix("in").map(|rest| rest.trim_start_matches('_'));
-        prefixed.is_some_and(is_quantity) || stem.strip_suffix("in").is_some_and(is_quantity)
+    // A unit may follow, as in `tempinf`, `humidityin_percent` and `inTemp_F`.
+    let has_suffix = stem.match_indices("in").any(|(index, _)| {
+        let rest = stem[index + 2..].trim_start_matches(['f', 'c']);
+        is_quantity(&stem[..index]) && (rest.is_empty() || rest.starts_with('_'))
     });
-    let is_in_inches = INCH_QUANTITIES.iter().any(|quantity| name.contains(quantity));
-    has_affix
-        || ["indoor", "inside", "co2", "aqin"].iter().any(|part| name.contains(part))
-        || !is_in_inches && name.split('_').skip(1).any(|part| part == "in")
+    let has_prefix = name.strip_prefix("in").is_some_and(|rest| {
+        let rest = rest.trim_start_matches('_');
+        INDOOR_QUANTITIES.split(' ').any(|quantity| rest.starts_with(quantity))
+    });
+    let is_outdoors = INCH_QUANTITIES.split(' ').any(|quantity| name.contains(quantity))
+        || name.split('_').any(|part| OUTDOOR_WORDS.split(' ').any(|word| word == part));
+    has_prefix
+        || has_suffix
+        || ["indoor", "inside", "room", "co2", "aqin"].iter().any(|part| name.contains(part))
+        || !is_outdoors && name.split('_').skip(1).any(|part| part == "in")
 }
 
 fn is_measurement(name: &str) -> bool {

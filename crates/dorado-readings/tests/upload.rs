@@ -115,9 +115,10 @@ fn indoor_group_has_the_indoor_fields_of_each_protocol_and_no_others() {
     let indoor_names = "indoortempf indoortempc indoorhumidity indoordewptf tempinf tempinc humidityin co2in \
         co2in_24h co2 co2_24h tf_co2 humi_co2 pm25_co2 pm10_24h_co2 feelsLikein dewPointin battin batt_25in \
         pm25_in pm25_in_24h pm_in_temp_aqin aqi_pm25_aqin inTemp inHumidity inDewpoint intem inhum in_temp \
-        tempin humin insideTemp";
+        tempin humin insideTemp inTemp_F inHumidity_percent inDewpoint_F in_temp_c humidityin_percent roomtemp";
     let outdoor_names = "tempf humidity baromin baromrelin rainin dailyrainin rain_in baro_in tempmin \
-        heatindex windchillf temp2f soiltempf pm25 pm25_ch1 interval winddir solarradiation";
+        heatindex windchillf temp2f soiltempf pm25 pm25_ch1 interval winddir solarradiation \
+        pressure_in sea_level_pressure_in altimeter_in et_in sw_in temp_min hummin";
     let names = indoor_names.split(' ').chain(outdoor_names.split(' '));
     let encoded = String::from_iter(names.map(|name| format!("{name}=1&")));
     let mut form = parse_form(&encoded);
