@@ -15,3 +15,25 @@ readings expire anyway. A restorable range counts, because `accept-restore` may 
 **Cost.** One survey of all ranges. A period that was lengthened only in a minority can still be replaced, but it has never applied.
 
 **Test.** `outdated_directory_and_peers_do_not_outrank_a_longer_period`.
+
+## Two mistakes in that fix
+
+**Found by** an independent tester (a model).
+
+1. With two finite periods, each command left one, so none stopped deletions in an outage.
+2. "At most one side" was wrong for restorable ranges: 9 former holders are restorable while their range serves elsewhere. A command through them signed an old period, which deleted 100 of 100 readings.
+
+**Fix.** Without a majority, `retention set forever` makes every period `forever`, which is the only policy that is certain to shorten none. A restorable range counts only if `accept-restore` requires
+the command, and if the command names every finite period of its result.
+
+| Other option | Why not |
+| --- | --- |
+| Allow any command that only lengthens | It lengthens what it has seen, and signs the other periods, which may be outdated. |
+| Give such a command a serial that is only 1 higher | Two `suspend` commands from a backup would outrank it. |
+| Never count a restorable range | Every restore from before a shorter period would bring expired readings back. |
+
+**Cost.** After an outage, the operator sets the stations' periods again. A restore with several finite periods in conflict goes through `forever`.
+
+**Open.** In that required command, a default period still replaces a station's period that neither the peers nor the directory know.
+
+**Tests.** `outdated_holders_sign_no_finite_period_but_stop_all_deletions`, and the expected failure `default_period_before_a_restore_keeps_an_unseen_period_of_a_station`.

@@ -51,6 +51,11 @@ impl<'a> PolicyChange<'a> {
         Ok(PolicyChange { policy, fetched, unconfirmed, directory, client, root_key, _lock })
     }
 
+    /// Returns true if the peers lack a recorded period that is shorter than theirs.
+    pub fn has_unconfirmed_shorter_period(&self) -> bool {
+        self.unconfirmed.as_ref().is_some_and(|recorded| recorded.has_shorter_period(&self.fetched))
+    }
+
     /// Returns the periods of both sources, if they differ.
     fn describe_conflict(&self) -> Option<String> {
         let (recorded, fetched) = (self.unconfirmed.as_ref()?, &self.fetched);
@@ -128,12 +133,14 @@ pub(super) async fn send_policy_again(
         return Ok(());
     }
     let mut change = PolicyChange::start(directory, client).await?;
-    let Some(recorded) = &change.unconfirmed else { return Ok(()) };
+    if change.unconfirmed.is_none() {
+        return Ok(());
+    }
     if let Some(conflict) = change.describe_conflict() {
         ensure!(
-            !(restores_backups && recorded.has_shorter_period(&change.fetched)),
+            !(restores_backups && change.has_unconfirmed_shorter_period()),
             "nothing was signed, because {conflict}: run `dorado network retention set` with the \
-             periods that should apply, and then this command again"
+             period that should apply, or with `forever` if there are several, and then this command again"
         );
     }
     change.report_conflict();

@@ -180,24 +180,25 @@ async fn print_deletions(client: &Client, policy: &RetentionPolicy) -> anyhow::R
 
 /// Fails unless the peer reaches most holders of most ranges. Only one side of a partition can, and its policy is
 /// the one by which readings expire. Another side's periods may have been replaced.
-async fn require_majority(client: &Client) -> anyhow::Result<()> {
+async fn require_majority(client: &Client, counts_restorable: bool) -> anyhow::Result<()> {
     // Busy holders can miss one survey.
     for _ in 1..MAX_SURVEY_COUNT {
-        if survey_majority(client).await.is_ok() {
+        if survey_majority(client, counts_restorable).await.is_ok() {
             return Ok(());
         }
         tokio::time::sleep(SURVEY_PAUSE).await;
     }
-    survey_majority(client).await
+    survey_majority(client, counts_restorable).await
 }
 
-async fn survey_majority(client: &Client) -> anyhow::Result<()> {
+async fn survey_majority(client: &Client, counts_restorable: bool) -> anyhow::Result<()> {
     let (mut range_count, mut reached_count, mut is_known) = (0, 0, true);
     let mut next_key = Some(String::new());
     while let Some(start) = next_key {
         let page = client.list_ranges(&start, None).await?;
-        let is_reached =
-            |range: &&RangeState| 2 * range.voter_count > SLOT_COUNT || range.restorable;
+        let is_reached = |range: &&RangeState| {
+            2 * range.voter_count > SLOT_COUNT || counts_restorable && range.restorable
+        };
         range_count += page.ranges.len();
         reached_count += page.ranges.iter().filter(is_reached).count();
         is_known &= page.unknown.is_empty();
@@ -211,10 +212,19 @@ async fn survey_majority(client: &Client) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Returns true if a command for `stations`, or else for the default, has named every finite period of `policy`.
+fn names_all_finite_periods(policy: &RetentionPolicy, period: Period, stations: &[String]) -> bool {
+    let is_named = |name: &String| period != Period::Default && stations.contains(name);
+    (stations.is_empty() || policy.default_period_s.is_none())
+        && (policy.station_periods_s.iter())
+            .all(|(name, period_s)| period_s.is_none() || is_named(name))
+}
+
 async fn set_policy(arguments: SetArguments) -> anyhow::Result<()> {
     let SetArguments { period, stations, dry_run, yes, network } = arguments;
     let (directory, client) = (network.resolve_directory()?, network.connect_to_peer().await?);
     let mut change = PolicyChange::start(&directory, &client).await?;
+    let blocks_restore = change.has_unconfirmed_shorter_period();
     let policy = &mut change.policy;
     match period {
         Period::Default if stations.is_empty() => {
@@ -223,24 +233,41 @@ async fn set_policy(arguments: SetArguments) -> anyhow::Result<()> {
         Period::Default => policy.station_periods_s.retain(|name, _| !stations.contains(name)),
         Period::Seconds(period_s) if stations.is_empty() => policy.default_period_s = period_s,
         Period::Seconds(period_s) => {
-            policy.station_periods_s.extend(stations.into_iter().map(|name| (name, period_s)));
+            policy.station_periods_s.extend(stations.iter().map(|name| (name.clone(), period_s)));
         }
     }
     policy.validate().map_err(|reason| create_usage_error(format_args!("{reason}")))?;
+    let mut majority = Ok(());
+    if policy.station_periods_s.values().chain([&policy.default_period_s]).any(Option::is_some) {
+        // Former holders are restorable too, so they count only if `accept-restore` requires this command.
+        let counts_restorable =
+            blocks_restore && names_all_finite_periods(policy, period, &stations);
+        majority = require_majority(&client, counts_restorable).await;
+    }
+    // Only a policy without a finite period is certain to shorten none.
+    if majority.is_err() && period == Period::Seconds(None) && stations.is_empty() {
+        eprintln!(
+            "warning: peer {} does not reach most of the network, so the stations' own periods may \
+             be outdated, and also become forever. Set them again after the outage: {}",
+            client.get_address(),
+            format_periods(policy).join("; ")
+        );
+        policy.station_periods_s.values_mut().for_each(|period_s| *period_s = None);
+        majority = Ok(());
+    }
     print_policy(policy);
     print_deletions(&client, policy).await?;
     if dry_run {
         return Ok(());
     }
-    if policy.station_periods_s.values().chain([&policy.default_period_s]).any(Option::is_some) {
-        require_majority(&client).await.with_context(|| {
-            format!(
-                "nothing was changed, because the periods that this command does not name may be \
-                 outdated: peer {} does not reach most of the network",
-                client.get_address()
-            )
-        })?;
-    }
+    majority.with_context(|| {
+        format!(
+            "nothing was changed, because the periods that this command does not name may be \
+             outdated (`retention set forever` without --station stops all deletions): peer {} does \
+             not reach most of the network",
+            client.get_address()
+        )
+    })?;
     if !yes {
         check_input_is_terminal()?;
         let answer = read_answer("Expired readings cannot be restored. Type \"yes\" to sign:")?;

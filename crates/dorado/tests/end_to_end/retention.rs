@@ -153,13 +153,7 @@ async fn restore_of_every_peer_brings_no_expired_reading_back() {
     let arguments = format!("network accept-restore --force --yes {PEER_FLAGS}");
     cluster.run_dorado(&arguments).await.assert_exit(1, "run `dorado network retention set`");
     assert_eq!(get_default_period_s(&cluster).await, None);
-    wait_until("the period is set", async || {
-        let arguments = format!("network retention set 30d --yes --timeout-ms 1000 {PEER_FLAGS}");
-        let output = cluster.run_dorado(&arguments).await;
-        ensure!(output.status.success(), "{}", output.stderr);
-        Ok(())
-    })
-    .await;
+    wait_for_retention_set(&cluster, &format!("30d {PEER_FLAGS}")).await;
     accept_restore(&cluster).await;
     assert_key_is_absent(&cluster, &old_key).await;
 }
@@ -247,6 +241,81 @@ async fn outdated_directory_and_peers_do_not_outrank_a_longer_period() {
     let arguments = "network retention set 1d --station a --yes --network older --data-dir peer-14";
     cluster.run_dorado(arguments).await.assert_exit(1, "does not reach most of the network");
     assert!(client.get_retention_policy().await.unwrap().serial < newest.serial);
+}
+
+/// Runs `retention set` with `arguments` until it succeeds. Restarted peers may not confirm it at first.
+async fn wait_for_retention_set(cluster: &Cluster, arguments: &str) {
+    wait_until("the period is set", async || {
+        let command = format!("network retention set {arguments} --yes --timeout-ms 1000");
+        let output = cluster.run_dorado(&command).await;
+        ensure!(output.status.success(), "{}", output.stderr);
+        Ok(())
+    })
+    .await;
+}
+
+/// The restored peers could as well be former holders, while the range serves elsewhere.
+#[tokio::test]
+async fn outdated_holders_sign_no_finite_period_but_stop_all_deletions() {
+    let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    cluster.run_dorado("network retention set 400d --yes").await.assert_success();
+    cluster.run_dorado("network retention set 30d --station a --yes").await.assert_success();
+    back_up_cluster(&mut cluster).await;
+    restore_cluster(&mut cluster, 14).await;
+    let client = cluster.create_client(0);
+    wait_until("the range is restorable", async || {
+        ensure!(client.list_ranges("", None).await?.ranges.iter().any(|range| range.restorable));
+        Ok(())
+    })
+    .await;
+    let arguments = format!("network retention set 1d --station b --yes {PEER_FLAGS}");
+    cluster.run_dorado(&arguments).await.assert_exit(1, "does not reach most of the network");
+    wait_for_retention_set(&cluster, &format!("forever {PEER_FLAGS}")).await;
+    let policy = client.get_retention_policy().await.unwrap();
+    assert_eq!((policy.default_period_s, policy.station_periods_s["a"]), (None, None));
+}
+
+/// Neither the peers nor the directory have the station's period, and `accept-restore` requires the command.
+#[tokio::test]
+#[should_panic(expected = "the station's period was dropped")]
+async fn default_period_before_a_restore_keeps_an_unseen_period_of_a_station() {
+    let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    back_up_cluster(&mut cluster).await;
+    wait_for_retention_set(&cluster, "30d").await;
+    copy_directory(&cluster.get_path("cluster/network"), &cluster.get_path("older"));
+    wait_for_retention_set(&cluster, "forever --station a").await;
+    let newest = cluster.create_client(0).get_retention_policy().await.unwrap();
+    restore_cluster(&mut cluster, 14).await;
+    wait_for_retention_set(&cluster, "30d --network older --data-dir cluster/peer-0").await;
+    let policy = cluster.create_client(0).get_retention_policy().await.unwrap();
+    assert!(
+        policy.serial < newest.serial || policy.station_periods_s.contains_key("a"),
+        "the station's period was dropped"
+    );
+}
+
+#[tokio::test]
+async fn mirror_follows_a_delete_after_its_sampled_keys_have_expired() {
+    let cluster = Cluster::start(14, "").await;
+    let (client, old_key) = (cluster.create_client(0), format!("a/{OLD_TIME}"));
+    client.put(&old_key, r#"{"$v":1}"#).await.unwrap();
+    client.put("notes", "1").await.unwrap();
+    let run_mirror = async || {
+        let output = cluster.run_dorado("mirror copy --timeout-ms 60000").await.assert_success();
+        let report: serde_json::Value = serde_json::from_str(&output).unwrap();
+        ["removed_count", "kept_count"].map(|name| report[name].as_u64().unwrap())
+    };
+    assert_eq!(run_mirror().await, [0, 0]);
+    cluster.run_dorado("network retention set 30d --yes").await.assert_success();
+    wait_until("every peer finds the old reading expired", async || {
+        for index in 0..14 {
+            ensure!(cluster.create_client(index).get(&old_key).await?.is_none());
+        }
+        Ok(())
+    })
+    .await;
+    client.delete("notes").await.unwrap();
+    assert_eq!(run_mirror().await, [1, 1]);
 }
 
 #[tokio::test]
