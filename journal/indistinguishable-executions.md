@@ -144,6 +144,8 @@ That was examined again, and not built:
   `generation_of_a_later_time_outranks_one_that_no_running_peer_knew`. That test and the failing one give the peers the same two generations in opposite orders, so a rule
   that refuses one refuses both. B needs the wrong clocks of the operator and of most peers in addition to all that A needs.
 
+A [third reviewer](review-after-the-fixes-of-limits.md#two-declarations-with-skewed-clocks-the-added-argument-is-refuted) refuted the second point: the operator knows which declaration came first. So the proof holds only until the groups meet, and the refusal remains to be built.
+
 The write of the lower generation is not lost: `write_in_a_generation_of_an_earlier_time_stays_exportable`.
 
 ## A replayed upload

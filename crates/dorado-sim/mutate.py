@@ -296,7 +296,7 @@ TESTS = {
     "ignore_urgent_garbage": (*STORE, "tombstones_are_admitted_although"),
     "exhausted_holder_keeps_slot": ("dorado-core", "--test=properties", "uses_the_repair_reserve"),
     "leave_without_repair_reserve": (*SCENARIOS, "peer_leaves_a_full_network"),
-    "repair_in_client_space": (*SCENARIOS, "full_network_of_large_values"),
+    "repair_in_client_space": (*SCENARIOS, "repairs_a_storm_in_its_reserve"),
     "overwrite_counts_as_delivery": (*SCENARIOS, "shared_repair_ends"),
     "fetch_undecodable_values": (*SCENARIOS, "unrecoverable_values_are_not_fetched"),
     "never_suspend": (*SCENARIOS, "unrecoverable_values_are_not_fetched"),

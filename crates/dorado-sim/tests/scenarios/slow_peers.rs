@@ -140,20 +140,32 @@ fn load_spreads_and_then_no_slot_enters_or_leaves_a_slow_disk() {
 
 #[test]
 fn puts_succeed_although_their_commits_together_exceed_the_timeout() {
-    assert_puts_succeed_on_slow_disks(Duration::from_secs(4));
+    assert_puts_succeed_on_slow_disks(Duration::from_secs(4), 14, SLOW_DISK);
+}
+
+#[test]
+fn puts_succeed_within_the_default_timeout_although_syncs_take_a_second() {
+    let slowness = Slowness { commit_latency: Duration::from_millis(2400), ..SLOW_DISK };
+    for slow_count in [3, 14] {
+        assert_puts_succeed_on_slow_disks(Duration::from_secs(4), slow_count, slowness);
+    }
 }
 
 #[test]
 #[should_panic(expected = "puts fail on slow disks")]
 fn puts_succeed_although_one_commit_takes_longer_than_their_timeout() {
-    assert_puts_succeed_on_slow_disks(Duration::from_millis(1500));
+    assert_puts_succeed_on_slow_disks(Duration::from_millis(1500), 14, SLOW_DISK);
 }
 
-fn assert_puts_succeed_on_slow_disks(request_timeout: Duration) {
+fn assert_puts_succeed_on_slow_disks(
+    request_timeout: Duration,
+    slow_count: usize,
+    slowness: Slowness,
+) {
     run_script(ClusterOptions { request_timeout, ..ClusterOptions::default() }, async |cluster| {
         cluster.start_network(14).await.unwrap();
         wait_until_stable(cluster).await;
-        cluster.set_slowness(&list_peers(cluster), SLOW_DISK);
+        cluster.set_slowness(&list_peers(cluster)[..slow_count], slowness);
         let load = start_appends(cluster, FAILURE_TIMEOUT / 4);
         cluster.sleep(10 * FAILURE_TIMEOUT).await;
         let mut failure_count = 0;

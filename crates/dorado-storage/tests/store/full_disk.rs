@@ -66,7 +66,7 @@ fn reserve_admits_metadata_and_deletions_and_is_restored() {
 #[test]
 fn damaged_tables_are_salvaged_on_a_full_disk() {
     for (row_count, has_read_errors) in
-        [(4500, false), (6500, false), (12_000, false), (30_000, true)]
+        [(4500, false), (6500, false), (12_000, false), (12_000, true), (30_000, true)]
     {
         let (disk, options) = (MemoryFileSystem::new(), StoreOptions::default());
         disk.set_capacity(Some(500 << 20));

@@ -77,6 +77,11 @@ impl RelayShare {
         }
     }
 
+    #[cfg(test)]
+    pub fn get_share(&self) -> f64 {
+        self.controller.lock().share
+    }
+
     /// Lowers the rate to `bytes_per_second`, from which it grows as after a queue.
     pub fn lower_rate(&self, bytes_per_second: u64) {
         #[cfg(test)]

@@ -175,6 +175,8 @@ async fn overloaded_relay_divides_its_uplink_among_its_senders() {
         caller.get_shared().nat.relay_share.named_rate.lock().is_some_and(|rate| rate < 62_500)
     };
     wait_until("the relay names a share", || callers.iter().any(is_limited)).await;
+    let has_share = |caller: &TestPeer| caller.get_shared().nat.relay_share.get_share() < 0.4;
+    wait_until("every caller has its share", || callers.iter().all(has_share)).await;
 }
 
 #[tokio::test]

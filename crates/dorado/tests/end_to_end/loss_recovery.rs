@@ -110,10 +110,12 @@ async fn export_equals_the_backup_and_the_uploads_once_the_loss_is_closed() {
         expected.is_subset(&exported)
             && exported.difference(&expected).all(|line| late.contains(line))
     );
-    assert_eq!(read_lines(&cluster, "open.csv"), exported);
+    // The closure merges the late readings of a range whose 8 holders and 2 spares have enough fragments.
+    let open = read_lines(&cluster, "open.csv");
+    assert!(expected.is_subset(&open) && open.is_subset(&exported));
     let scan = client.scan(&ScanParameters::default()).await.unwrap();
     let losses = scan.finish().await.unwrap().closed_losses;
-    for line in late.difference(&exported) {
+    for line in late.difference(&open) {
         let key = line.rsplit_once(',').unwrap().0.replace(',', "/");
         let is_named = losses
             .iter()
