@@ -110,7 +110,7 @@ async fn export_equals_the_backup_and_the_uploads_once_the_loss_is_closed() {
         expected.is_subset(&exported)
             && exported.difference(&expected).all(|line| late.contains(line))
     );
-    // The closure merges the late readings of a range whose 8 holders and 2 spares have enough fragments.
+    // The closure merges late readings if the 9 surviving disks have 10 fragments, as after a move.
     let open = read_lines(&cluster, "open.csv");
     assert!(expected.is_subset(&open) && open.is_subset(&exported));
     let scan = client.scan(&ScanParameters::default()).await.unwrap();
