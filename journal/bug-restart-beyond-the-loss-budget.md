@@ -54,3 +54,8 @@ witnesses (`answer_only_as_witnesses`), as other peers would in a large network.
 
 `snapshots_wait_for_three_to_five_silent_holders`, `eleven_former_holders_that_restart_with_most_of_their_witnesses_cause_no_stale_read`, `device_clones_on_both_sides_of_a_partition_do_not_fork_a_range`
 and `six_clones_of_running_holders_do_not_fork_a_range`. `twelfth_holder_ends_the_wait_after_a_power_cut` and `acceptance_ends_the_wait_for_three_holders_that_are_gone` show the ways out.
+
+## A cost that two reproductions show
+
+Two testers' scripts stop all 14 peers of a network, erase 3 of their disks, and start all 14 again. The range used to recover by itself, and now waits for `accept-restore`, although its losses are within the budget.
+The three erased machines answer at their old addresses as new peers, but count as silent holders. Whether such an answer may count as evidence that the disk is gone is not examined.

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use dorado_client::{Client, ScanParameters, ScanRecord, ScanSummary};
+use dorado_client::{Client, ClientError, ScanParameters, ScanRecord, ScanSummary};
 use futures::{StreamExt, stream};
 use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use super::wait_until;
 
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 
@@ -66,11 +68,17 @@ pub fn assert_records_equal<'a>(
     }
 }
 
-/// Checks that gets return every record of `expected`.
+/// Checks that gets return every record of `expected`. It repeats only one that a saturated machine has refused.
 pub async fn assert_gets_return(client: &Client, expected: &Records) {
     stream::iter(expected)
         .for_each_concurrent(CONCURRENT_REQUEST_COUNT, async |(key, expected_value)| {
-            let found = client.get(key).await.expect(key).expect(key);
+            let result = wait_until("the peer has a CPU", async || match client.get(key).await {
+                Err(ClientError::Api { message, .. }) if message.contains("waits for a CPU") => {
+                    Err(message)
+                }
+                result => Ok(result),
+            });
+            let found = result.await.expect(key).expect(key);
             assert!(found.value == expected_value, "{key} has another value");
         })
         .await;
