@@ -85,6 +85,8 @@ The first plan was to delete each key's archived fragments once it is merged, wh
 stay, because an absent one shows a delete, and they are most of the bytes of small readings. A write in the open loss would also destroy a
 merged value that is exportable otherwise. Closing a prefix needs no new rule: a split and a closure are existing decrees, and the model is
 about one key. Its cost is that a failed `close-loss` may have closed some keys, whose archives on absent peers are then `late`.
+That was listed as a known issue, but is no wrong answer. The operator has confirmed the closure of those keys, each is merged first, and scans name the loss. They are in the state
+that a successful run leaves, from which `archive_that_is_found_after_the_closure_is_late_until_the_next_merge` merges them.
 
 A holder refuses a batch as a whole, and one page can exceed its free space. So the batches of a request double from one write.
 Each refusal costs one timeout.

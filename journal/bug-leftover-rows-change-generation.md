@@ -12,3 +12,10 @@ quorum. At the second declaration they archived the same rows again, under gener
 Omitting every row with an earlier ballot was rejected: a survivor of an acceptance has such rows in no archive.
 
 **Test.** `rows_of_outdated_spares_count_as_no_writes_of_the_next_generation`, which fails without the fix.
+
+## A full peer still offered them
+
+**Found by** an independent tester (a model), who read the code. A peer without space for its archive offers its remaining originals as rows of that archive, and that path lacked the filter.
+
+A scenario with a full outdated spare did not show it: leftover rows need no copy, so its adoption was not postponed. That takes a further row of the later generation, which has no space.
+`full_peer_offers_no_leftover_row_as_a_write_of_the_next_generation` builds that store, and failed before both paths shared the filter.

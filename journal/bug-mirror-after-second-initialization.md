@@ -27,3 +27,21 @@ sample also has the last reading of 16 stations. If all of these have expired to
 **Cost.** Up to 16 more requests for each run, and one scan for each key that has gone back.
 
 **Tests.** `mirror_follows_a_delete_after_its_sampled_keys_have_expired`, `sample_has_the_last_reading_of_a_small_station`.
+
+## Only the holders decided once no sample was left
+
+**Found by** a model that read the code, and then reproduced on real processes. Emptied peers keep their ids if only `store/` is removed. The mirror then removed its rows in two cases: all sampled keys had expired,
+or its state was from d77054e3 and no chunk had changed since, so it had never taken a sample.
+
+**Fix.** A run with fewer than 16 samples takes more from its unchanged chunks. A digest covers the versions, so any such sample also proves that the history continues. Without any sample, every row is protected.
+One sample is a key that is no reading, if there is any, because that never expires.
+
+| Other option | Why not |
+| --- | --- |
+| The epoch of the first range | A new network can have reached a higher one. |
+| The holders' incarnations | They change at each restart. |
+
+**Cost.** A scan of keys and a digest for each unchanged chunk, until the sample is full. If all samples expire and all chunks change between two runs, the deletes of that run are kept out, and counted in `kept_count`.
+The first run after an upgrade still has nothing to compare.
+
+**Tests.** `mirror_keeps_its_rows_after_an_initialization_in_which_its_sampled_keys_have_expired` and `upgraded_mirror_keeps_its_rows_after_an_initialization_of_the_same_peers`. Both failed before the fix.

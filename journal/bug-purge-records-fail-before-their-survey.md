@@ -12,6 +12,20 @@ former holders returned, `close-loss` revived the deleted keys.
 **Not built.** Each record could name the purge counters that it covers, so that a merge refuses keys whose records are missing. Repair would then have to
 keep a union of those intervals complete across splits and merges, and any gap would turn all late writes of a range into conflicts.
 
-**Limit.** The records are lost if all 10 or more of their peers fail between two surveys, while the range itself survives.
-
 **Test.** `span_of_purged_tombstones_outlasts_holders_that_fail_as_fast_as_they_are_replaced`, which fails without the fix.
+
+## Emptied holders outran any survey
+
+**Found by** reading, as the limit of that fix, and then reproduced in the simulator. Holders that restart with empty disks are never suspected, and sync within a fraction of a failure timeout. Emptying them in groups of 4
+revived the deleted key.
+
+**Fix.** A holder without entries of its own copies the archived tombstones and their span from one source, before it completes Sync. Every synced holder thus has them, and they last as long as the range.
+
+| Other option | Why not |
+| --- | --- |
+| A survey at each change of the holders | It would still race with the next failure. |
+| Copying only a span | Each move of a slot would turn the late values between two deleted keys into conflicts. |
+
+**Cost.** In a range that has had a loss and a purge since, such a Sync also reads the entries of one peer's archives. No message or format has changed.
+
+**Tests.** `span_of_purged_tombstones_outlasts_holders_that_are_emptied_as_fast_as_they_sync`, and `purged_tombstones_outlast_holders_that_are_emptied_as_fast_as_they_sync`, which failed on 2 of 7 seeds before the fix.

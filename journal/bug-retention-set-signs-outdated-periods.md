@@ -34,6 +34,17 @@ the command, and if the command names every finite period of its result.
 
 **Cost.** After an outage, the operator sets the stations' periods again. A restore with several finite periods in conflict goes through `forever`.
 
-**Open.** In that required command, a default period still replaces a station's period that neither the peers nor the directory know.
+**Test.** `outdated_holders_sign_no_finite_period_but_stop_all_deletions`.
 
-**Tests.** `outdated_holders_sign_no_finite_period_but_stop_all_deletions`, and the expected failure `default_period_before_a_restore_keeps_an_unseen_period_of_a_station`.
+## The required command outranked a period that it had not seen
+
+**Found by** reading. The `retention set` that `accept-restore` requires had the clock as its serial. So its default period replaced a station's own one, although a newer directory or running peers had that.
+
+**Fix.** If only restorable ranges make its majority, it adds 500 to its predecessor's serial. Any `retention set` that it has not seen has added at least 1,000, and wins. The other commands add 1, so 499 of them
+from a backup of the directory do not. It also warns that its periods apply to stations that it cannot list.
+
+**Open.** If the acceptance uses the older directory too, and no running peer has the period, both commands have the inputs of a network in which the station never had one. There the readings have expired,
+and must not return. Only the operator can tell the two apart, and has confirmed the printed periods. Refusing every finite period before the acceptance would bring expired readings back in each restore of that kind.
+
+**Tests.** `default_period_before_a_restore_keeps_an_unseen_period_of_a_station` was expected to fail. It now also accepts the restore, and reads the station's old reading. Its directory has a longer default than before,
+so that the reading exists until then. `restore_keeps_a_period_that_no_peer_and_no_used_directory_has` is expected to fail.

@@ -51,6 +51,7 @@ and the other sources are too few, if the holder runs 3119c58, or if it was neve
 
 If the absent holders never return, the range waits for ever instead of taking writes after their replacement. Its values are lost then.
 A warning names the demoted holders, and once the operator has stopped them, `declare-lost` accepts the range.
+`range_with_a_demoted_holder_takes_writes_although_five_holders_never_return` shows that wait, and is expected to fail.
 
 In the first case, 8 stand-ins lack the entry. They would answer the same if the write had been acknowledged by the demoted holder, the 5
 that are no sources, and 3 whose disks were since rolled back. Dropping the entry could thus cause a stale read. Waiting would block the

@@ -33,7 +33,7 @@ pub enum ArchiveStatus {
 pub enum MergeStep {
     /// This archived value or delete.
     Copy(Entry),
-    /// A tombstone, because the key's value is outdated, and the newest one is unconfirmed or undecodable.
+    /// A tombstone, because the key's value is outdated, and the newest write is unconfirmed or undecodable.
     Retract,
 }
 
@@ -268,7 +268,9 @@ impl ArchivedKey<'_> {
             return None;
         }
         let is_copied = match newest.is_tombstone {
-            true => is_accepted || current_hash.is_some(),
+            // An absent holder may have written the key again, so the value is given up as a loss.
+            true if current_hash.is_some() => self.is_confirmed(generation),
+            true => is_accepted,
             false => is_accepted && is_decodable(&newest),
         };
         match is_copied {

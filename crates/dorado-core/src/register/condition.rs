@@ -1,6 +1,6 @@
 //! The conditions of writes.
 
-use crate::{Entry, Version, WriteId, purge::PurgeCounters};
+use crate::{Entry, Version, WriteId, archive::Origin, purge::PurgeCounters};
 
 /// The write id of the base of a key without a value.
 const ABSENT_WRITE_ID: WriteId = WriteId(u64::MAX);
@@ -74,9 +74,12 @@ pub fn get_base(current: Option<&Entry>, counters: &PurgeCounters) -> Version {
     let absent = |counter| Version { counter, write_id: ABSENT_WRITE_ID };
     match current {
         Some(entry) if !entry.is_tombstone => entry.version,
-        // A put can follow an unmarked tombstone at its counter, so only its version names that state.
+        // A put can follow an unmarked tombstone at its counter, so only its version names that state. The
+        // version of a closure's tombstone also shows an import that no client has deleted the key.
         Some(Entry { version, .. }) if version.counter > counters.floor => {
-            if version.write_id.has_delete_mark() { absent(version.counter) } else { *version }
+            let is_delete = version.write_id.has_delete_mark()
+                && version.write_id.get_origin() != Origin::Closure;
+            if is_delete { absent(version.counter) } else { *version }
         }
         _ => absent(counters.floor),
     }

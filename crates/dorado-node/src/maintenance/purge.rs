@@ -1,13 +1,21 @@
 //! Drives the tombstone purge of [`dorado_core::purge`], and drops the tombstones that it frees.
 
-use std::ops::ControlFlow;
+use std::{ops::ControlFlow, sync::Arc};
 
 use dorado_core::{
-    Direction, purge::PurgeCounters, region::Role, row::RegionSummary, survey::Reports,
+    Contact, Direction, KeyInterval, SlotSet, Version, WriteId, purge::PurgeCounters, region::Role,
+    row::RegionSummary, survey::Reports,
 };
+use dorado_net::TrafficClass;
 
 use super::{Maintenance, task::RangeTask};
-use crate::rpc::messages::Refusal;
+use crate::{
+    quorum::rank_slots,
+    rpc::{
+        Encoded,
+        messages::{ReadArchives, Refusal},
+    },
+};
 
 /// A purge starts once one in this many entries is a tombstone.
 const ENTRIES_PER_TOMBSTONE: u64 = 4;
@@ -63,6 +71,45 @@ impl Maintenance {
             ControlFlow::Continue(())
         });
         visited.map_or(0, |_| highest_counter)
+    }
+
+    /// Copies the archive of the purged tombstones from one of `sources`, so that it lasts as long as the range.
+    /// Returns false if none has answered.
+    pub(super) async fn copy_purge_archive(
+        self: &Arc<Self>,
+        task: &RangeTask,
+        sources: SlotSet,
+    ) -> Result<bool, Refusal> {
+        let descriptor = &task.route.descriptor;
+        let sealed = Version { counter: descriptor.counters.sealed, write_id: WriteId(0) };
+        if descriptor.get_generation() == 0 || descriptor.is_inherited(sealed) {
+            return Ok(true);
+        }
+        for index in rank_slots(&self.ring, descriptor, SlotSet::EMPTY, |_| ()) {
+            if sources.contains(index)
+                && self.copy_archive_pages(task, descriptor.slots[index].contact).await?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn copy_archive_pages(&self, task: &RangeTask, source: Contact) -> Result<bool, Refusal> {
+        let KeyInterval { start, end } = &task.range.rectangle.interval;
+        let mut next_key = Some(start.clone());
+        while let Some(start) = next_key {
+            let interval = KeyInterval { start, end: end.clone() };
+            let request = Encoded::for_peer(ReadArchives { interval, has_data: false });
+            let call = self.ring.call_peer(source, &request, TrafficClass::Foreground, None);
+            let (descriptor, timeout) = (&task.route.descriptor, self.timing.sync_timeout);
+            let timeout = self.ring.extend_timeout(timeout, descriptor, SlotSet::ALL);
+            let mut outcomes = self.ring.collect_outcomes(vec![(source, call)], timeout).await;
+            let Some(Ok((pages, end))) = outcomes.remove(0) else { return Ok(false) };
+            self.regions.copy_purged_tombstones(&task.range, pages)?;
+            next_key = end;
+        }
+        Ok(true)
     }
 
     /// Deletes the rows of purged tombstones. No answer at this epoch shows them.

@@ -101,7 +101,7 @@ impl Maintenance {
         let required_slots = select_required_sources(&task.route.descriptor, &reports);
         let united_slots = select_united_slots(&task.route.descriptor, &reports);
         let survivor_marks = SurvivorMarks::new(&task.route.descriptor, &reports);
-        let mut source_counter = None;
+        let (mut source_counter, mut archive_sources) = (None, SlotSet::EMPTY);
         let demoted = SlotSet::from_predicate(|index| task.route.descriptor.is_demoted(index));
         let stale_slots = (demoted & select_survivor_slots(&task.route.descriptor)) - united_slots;
         let is_outdated = task.initial_role < Role::StandIn
@@ -144,6 +144,7 @@ impl Maintenance {
             if !survivor_marks.includes_sources(sources) {
                 return Err(SyncError::Interrupted);
             }
+            archive_sources = sources;
             // The sources were selected only for the keys that every answer covers.
             let covered = answers
                 .answers
@@ -160,6 +161,9 @@ impl Maintenance {
                 self.replace_unknown_entries(task, coverage, &entries)?;
             }
             self.regions.commit_entries(&task.range, Role::Unsynced, entries)?;
+        }
+        if is_outdated && !self.copy_purge_archive(task, archive_sources).await? {
+            return Err(SyncError::NoQuorum);
         }
         // A second acceptance may compare this holder with survivors that have not run Sync.
         let settled_counter = mark.settled_counter.max(source_counter.unwrap_or(0));

@@ -186,21 +186,36 @@ fn returning_holder_drops_that_write_although_absent_holders_are_replaced() {
     });
 }
 
+/// Leaves 9 running holders, of which only a demoted one has an entry, and adds 6 peers.
+async fn block_sync_by_a_demoted_holder(cluster: &Cluster, holders: &[usize]) {
+    let (_, partition) =
+        abandon_write(cluster, holders, UNWRITTEN_KEY, 1, FIRST_SLOTS_REPLACED).await;
+    holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
+    cluster.get_network().remove_fault(partition);
+    // The 5 other stand-ins cannot rule out that the write was acknowledged.
+    for &peer in &holders[5..8] {
+        assert!(cluster.restore_files(peer, cluster.back_up_files(peer).unwrap()));
+    }
+    holders[5..].iter().for_each(|&peer| cluster.start_peer(peer));
+    answer_only_as_witnesses(cluster, holders).await;
+    (0..6).for_each(|_| _ = cluster.add_peer(Default::default()));
+    cluster.sleep(40 * FAILURE_TIMEOUT).await;
+}
+
+#[test]
+#[should_panic(expected = "the range still waits for its absent holders")]
+fn range_with_a_demoted_holder_takes_writes_although_five_holders_never_return() {
+    run_on_range(14, async |cluster, holders, _| {
+        block_sync_by_a_demoted_holder(cluster, holders).await;
+        let result = cluster.write(holders[6], build_put(cluster, KEY)).await;
+        assert!(result.is_ok(), "the range still waits for its absent holders");
+    });
+}
+
 #[test]
 fn range_that_waits_for_absent_holders_can_be_declared_lost_without_the_returning_one() {
     run_on_range(14, async |cluster, holders, _| {
-        let (_, partition) =
-            abandon_write(cluster, holders, UNWRITTEN_KEY, 1, FIRST_SLOTS_REPLACED).await;
-        holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::Kill));
-        cluster.get_network().remove_fault(partition);
-        // The 5 other stand-ins cannot rule out that the write was acknowledged.
-        for &peer in &holders[5..8] {
-            assert!(cluster.restore_files(peer, cluster.back_up_files(peer).unwrap()));
-        }
-        holders[5..].iter().for_each(|&peer| cluster.start_peer(peer));
-        answer_only_as_witnesses(cluster, holders).await;
-        (0..6).for_each(|_| _ = cluster.add_peer(Default::default()));
-        cluster.sleep(40 * FAILURE_TIMEOUT).await;
+        block_sync_by_a_demoted_holder(cluster, holders).await;
         cluster.crash_peer(holders[13], CrashKind::Kill);
         cluster.sleep(10 * FAILURE_TIMEOUT).await;
         let declaration = cluster.propose_loss_declaration(holders[6], KEY.into(), 1).await;

@@ -108,7 +108,7 @@ fn print_retractions(report: &ArchiveMergeReport) {
     if report.retracted_count > 0 {
         println!(
             "Deleted {} outdated values as a closed loss, because too few peers have returned with \
-             their newer ones. Import the backup again, or run `dorado network close-loss` when more return.",
+             their newer writes. Import the backup again, or run `dorado network close-loss` when more return.",
             report.retracted_count
         );
     }

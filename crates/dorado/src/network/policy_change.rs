@@ -77,6 +77,12 @@ impl<'a> PolicyChange<'a> {
             .await
     }
 
+    /// Publishes periods that no majority has confirmed. They outrank up to 499 other commands since their
+    /// predecessor, but no `retention set` that this one has not seen.
+    pub async fn publish_unconfirmed_periods(&mut self) -> anyhow::Result<()> {
+        self.publish_policy(self.policy.serial.saturating_add(PERIOD_SERIAL_STEP / 2)).await
+    }
+
     /// Publishes a change of anything but the periods.
     pub async fn publish_settings(mut self) -> anyhow::Result<()> {
         self.report_conflict();

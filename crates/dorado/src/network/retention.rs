@@ -237,12 +237,13 @@ async fn set_policy(arguments: SetArguments) -> anyhow::Result<()> {
         }
     }
     policy.validate().map_err(|reason| create_usage_error(format_args!("{reason}")))?;
-    let mut majority = Ok(());
+    let (mut majority, mut is_unconfirmed) = (Ok(()), false);
     if policy.station_periods_s.values().chain([&policy.default_period_s]).any(Option::is_some) {
         // Former holders are restorable too, so they count only if `accept-restore` requires this command.
         let counts_restorable =
             blocks_restore && names_all_finite_periods(policy, period, &stations);
         majority = require_majority(&client, counts_restorable).await;
+        is_unconfirmed = counts_restorable && survey_majority(&client, false).await.is_err();
     }
     // Only a policy without a finite period is certain to shorten none.
     if majority.is_err() && period == Period::Seconds(None) && stations.is_empty() {
@@ -253,7 +254,7 @@ async fn set_policy(arguments: SetArguments) -> anyhow::Result<()> {
             format_periods(policy).join("; ")
         );
         policy.station_periods_s.values_mut().for_each(|period_s| *period_s = None);
-        majority = Ok(());
+        (majority, is_unconfirmed) = (Ok(()), false);
     }
     print_policy(policy);
     print_deletions(&client, policy).await?;
@@ -268,13 +269,23 @@ async fn set_policy(arguments: SetArguments) -> anyhow::Result<()> {
             client.get_address()
         )
     })?;
+    if is_unconfirmed {
+        eprintln!(
+            "warning: most ranges wait for `accept-restore`, which applies these periods to the \
+             backups of all stations. If {} may lack a station's own period, set `forever` instead",
+            directory.get_path().display()
+        );
+    }
     if !yes {
         check_input_is_terminal()?;
         let answer = read_answer("Expired readings cannot be restored. Type \"yes\" to sign:")?;
         ensure!(answer == "yes", "not confirmed; the policy is unchanged");
     }
     let is_first_policy = policy.serial == 0;
-    change.publish_periods().await?;
+    match is_unconfirmed {
+        true => change.publish_unconfirmed_periods().await?,
+        false => change.publish_periods().await?,
+    }
     if !is_first_policy {
         let advice = "a restore may bring expired readings back until the command is repeated";
         let unknown_count = (directory.record_cutoffs(&client).await)

@@ -85,7 +85,11 @@ async fn restore_and_accept(cluster: &mut Cluster, restored_count: usize) {
 }
 
 async fn accept_restore(cluster: &Cluster) {
-    let command = format!("network accept-restore --force {PEER_FLAGS}");
+    accept_restore_with_flags(cluster, PEER_FLAGS).await;
+}
+
+async fn accept_restore_with_flags(cluster: &Cluster, flags: &str) {
+    let command = format!("network accept-restore --force {flags}");
     wait_until("the restore is accepted", async || {
         let output = cluster.run_dorado(&format!("{command} --yes --timeout-ms 30000")).await;
         let result = cluster.create_client(0).get("a/notes").await;
@@ -275,23 +279,42 @@ async fn outdated_holders_sign_no_finite_period_but_stop_all_deletions() {
     assert_eq!((policy.default_period_s, policy.station_periods_s["a"]), (None, None));
 }
 
-/// Neither the peers nor the directory have the station's period, and `accept-restore` requires the command.
-#[tokio::test]
-#[should_panic(expected = "the station's period was dropped")]
-async fn default_period_before_a_restore_keeps_an_unseen_period_of_a_station() {
+const OLDER_DIRECTORY_FLAGS: &str = "--network older --data-dir cluster/peer-0";
+
+/// Neither the peers nor the older directory have the station's period, and `accept-restore` requires the
+/// `retention set`. The acceptance then has `directory_flags`.
+async fn assert_restore_keeps_unseen_period(directory_flags: &str) {
     let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let old_key = format!("a/{OLD_TIME}");
+    cluster.create_client(0).put(&old_key, "old").await.unwrap();
     back_up_cluster(&mut cluster).await;
-    wait_for_retention_set(&cluster, "30d").await;
+    wait_for_retention_set(&cluster, "36500d").await;
     copy_directory(&cluster.get_path("cluster/network"), &cluster.get_path("older"));
     wait_for_retention_set(&cluster, "forever --station a").await;
     let newest = cluster.create_client(0).get_retention_policy().await.unwrap();
     restore_cluster(&mut cluster, 14).await;
-    wait_for_retention_set(&cluster, "30d --network older --data-dir cluster/peer-0").await;
-    let policy = cluster.create_client(0).get_retention_policy().await.unwrap();
+    wait_for_retention_set(&cluster, &format!("30d {OLDER_DIRECTORY_FLAGS}")).await;
+    let client = cluster.create_client(0).with_timeout(WAIT_TIMEOUT);
+    let policy = client.get_retention_policy().await.unwrap();
+    assert!(policy.serial < newest.serial, "the station's period was dropped");
+    accept_restore_with_flags(&cluster, directory_flags).await;
+    let get_reading = async || anyhow::Ok(client.get(&old_key).await?);
     assert!(
-        policy.serial < newest.serial || policy.station_periods_s.contains_key("a"),
-        "the station's period was dropped"
+        wait_until("the key is readable", get_reading).await.is_some(),
+        "the reading is deleted"
     );
+}
+
+#[tokio::test]
+async fn default_period_before_a_restore_keeps_an_unseen_period_of_a_station() {
+    assert_restore_keeps_unseen_period(PEER_FLAGS).await;
+}
+
+/// No input of either command differs from that of a network whose stations never had a period.
+#[tokio::test]
+#[should_panic(expected = "the reading is deleted")]
+async fn restore_keeps_a_period_that_no_peer_and_no_used_directory_has() {
+    assert_restore_keeps_unseen_period(OLDER_DIRECTORY_FLAGS).await;
 }
 
 #[tokio::test]

@@ -9,7 +9,7 @@
 use std::{collections::BTreeMap, ops::ControlFlow};
 
 use dorado_core::{
-    Direction, Key, KeyInterval, RangeId, Rectangle,
+    Direction, Entry, Key, KeyInterval, RangeId, Rectangle,
     archive::{Archive, HolderEvidence, select_last_entry, select_settled_counter},
     descriptor::find_counter_generation,
     range_map::{Piece, RangeMap},
@@ -28,7 +28,7 @@ use super::{
 };
 use crate::rpc::{
     Outcome, Reply,
-    messages::{ArchiveRows, Refusal},
+    messages::{ArchivePage, ArchiveRows, Refusal},
 };
 
 /// The purged tombstones of one range that a peer keeps. It records only the span of further ones.
@@ -116,11 +116,36 @@ impl RegionStore {
         let Piece { rectangle, value: HeldRegion { region, .. } } = part.previous;
         let generation = region.descriptor.get_generation();
         let marks = Region::list_marks(&part.rectangle, [(rectangle, region)]);
-        let is_synced = marks.iter().any(|(_, mark)| mark.get_generation() == generation);
+        match marks.iter().any(|(_, mark)| mark.get_generation() == generation) {
+            true => Ok(Vec::new()),
+            false => self.list_own_archives_before(generation),
+        }
+    }
+
+    /// Returns one of this peer's own archives for each generation before `generation`.
+    fn list_own_archives_before(&self, generation: u32) -> Result<Vec<Archive>, StoreError> {
         let mut archives = list_archives(&self.store)?;
-        archives.retain(|x| !is_synced && x.generation < generation && x.copy_id.is_none());
+        archives.retain(|x| x.generation < generation && x.copy_id.is_none());
         archives.dedup_by_key(|archive| archive.generation);
         Ok(archives)
+    }
+
+    /// Returns true if one of `earlier_archives` has all of `row`.
+    fn is_leftover_row(
+        &self,
+        earlier_archives: &[Archive],
+        key: &Key,
+        row: &Row,
+    ) -> Result<bool, StoreError> {
+        for earlier in earlier_archives {
+            let mut archived = self.read_archived_row(earlier, key)?;
+            if archived.entry == row.entry
+                && !unite_rows(earlier.generation, &mut archived, row.clone())
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn read_archived_row(&self, archive: &Archive, key: &Key) -> Result<Row, StoreError> {
@@ -142,12 +167,7 @@ impl RegionStore {
             (rows, next_key) =
                 self.read_stored_rows(archive, &KeyInterval { start, end: end.clone() }, 0)?;
             for (key, row) in rows {
-                let mut is_leftover = false;
-                for earlier in &earlier_archives {
-                    let mut archived = self.read_archived_row(earlier, &key)?;
-                    is_leftover |= archived.entry == row.entry
-                        && !unite_rows(earlier.generation, &mut archived, row.clone());
-                }
+                let is_leftover = self.is_leftover_row(&earlier_archives, &key, &row)?;
                 let archived = self.read_archived_row(archive, &key)?;
                 if !is_leftover && !visit(key, row, archived)? {
                     return Ok(());
@@ -168,8 +188,12 @@ impl RegionStore {
             self.read_stored_rows(archive, &exclude_archived_rows(interval), 0)?;
         let (mut rows, end) =
             (BTreeMap::from_iter(archived), end.into_iter().chain(archived_end).min());
+        // A region that is moving its rows has no mark.
+        let earlier_archives = self.list_own_archives_before(archive.generation)?;
         for (key, row) in originals {
-            unite_rows(archive.generation, rows.entry(key).or_default(), row);
+            if !self.is_leftover_row(&earlier_archives, &key, &row)? {
+                unite_rows(archive.generation, rows.entry(key).or_default(), row);
+            }
         }
         rows.retain(|key, _| end.as_ref().is_none_or(|end| key < end));
         Ok((rows.into_iter().collect(), end))
@@ -269,17 +293,65 @@ impl RegionStore {
             ControlFlow::Continue(())
         })?;
         let Some(span) = span else { return Ok(()) };
-        let mut archive =
+        let archive =
             load_archive(&self.store, descriptor.get_generation(), range.rectangle.clone())?;
-        let (mut stored_count, mut next_key) = (0, Some(range.rectangle.interval.start.clone()));
+        Ok(self.archive_tombstones(archive, tombstones, &span)?)
+    }
+
+    /// Adds what another holder's `pages` show of the purges in the generation of `range` to this peer's archive.
+    pub fn copy_purged_tombstones(
+        &self,
+        range: &RangeId,
+        pages: Vec<ArchivePage>,
+    ) -> Result<(), Refusal> {
+        let state = self.state.write();
+        let descriptor = &state.check_range(range, Role::Unsynced)?.region.descriptor;
+        let (generation, rectangle) = (descriptor.get_generation(), &range.rectangle);
+        let stored = load_archive(&self.store, generation, rectangle.clone())?;
+        let (mut archive, mut entries) = (stored.clone(), Vec::new());
+        for ArchivePage { archive: source, rows } in pages {
+            if source.generation == generation && source.rectangle.overlaps(rectangle) {
+                let span = source.purged_span.map(|span| span.intersect(&rectangle.interval));
+                span.iter().filter(|x| !x.is_empty()).for_each(|x| archive.record_purge(x));
+                entries.extend(rows.into_iter().filter_map(|row| Some((row.key, row.entry?))));
+            }
+        }
+        let mut tombstones = BTreeMap::<Key, Entry>::new();
+        for (key, entry) in entries {
+            if entry.is_tombstone && key.validate().is_ok() && rectangle.contains_key(&key) {
+                let own = self.read_archived_row(&archive, &key)?.entry;
+                let mut known = own.iter().chain(tombstones.get(&key));
+                if known.all(|known| known.version < entry.version) {
+                    tombstones.insert(key, entry);
+                }
+            }
+        }
+        let intervals = tombstones.keys().map(KeyInterval::from_key);
+        match intervals.reduce(|span, next| span.extend(&next)) {
+            Some(span) => self.archive_tombstones(archive, tombstones, &span)?,
+            None if archive != stored => self.save_archive_record(&archive)?,
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// Saves `archive` with `tombstones`. It records only their `span` if they are too many, or have no space.
+    fn archive_tombstones(
+        &self,
+        mut archive: Archive,
+        mut tombstones: BTreeMap<Key, Entry>,
+        span: &KeyInterval,
+    ) -> Result<(), StoreError> {
+        let KeyInterval { start, end } = archive.rectangle.interval.clone();
+        let (mut stored_count, mut next_key) = (0, Some(start));
         while let Some(start) = next_key {
             let rows;
-            let interval = KeyInterval { start, end: range.rectangle.interval.end.clone() };
-            (rows, next_key) = self.read_archived_rows(&archive, &interval)?;
+            (rows, next_key) =
+                self.read_archived_rows(&archive, &KeyInterval { start, end: end.clone() })?;
             stored_count += rows.iter().filter(|(key, _)| !tombstones.contains_key(key)).count();
         }
         if stored_count + tombstones.len() > MAX_PURGED_TOMBSTONE_COUNT {
-            archive.record_purge(&span);
+            archive.record_purge(span);
             tombstones.clear();
         }
         let mut batch = WriteBatch::default();
@@ -293,10 +365,10 @@ impl RegionStore {
         match self.write_archive_batch(batch, 0) {
             // A purge must free space on a full peer.
             Err(StoreError::Full(_)) => {}
-            result => return Ok(result?),
+            result => return result,
         }
-        archive.record_purge(&span);
-        Ok(self.save_archive_record(&archive)?)
+        archive.record_purge(span);
+        self.save_archive_record(&archive)
     }
 
     /// Deletes the first rows of `part` that are archived. Its region serves nothing.
@@ -333,5 +405,55 @@ impl RegionStore {
         held.region = region;
         held.summary = self.summarize_rows(rectangle, held.get_fragment_index())?;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use dorado_core::{Contact, Descriptor, FragmentInfo, Incarnation, PeerId, Version, WriteId};
+    use dorado_runtime::{Runtime, TokioRuntime};
+    use dorado_storage::{FileSystem, MemoryFileSystem, StoreOptions};
+
+    use super::*;
+    use crate::rpc::messages::ReadArchives;
+
+    #[test]
+    fn full_peer_offers_no_leftover_row_as_a_write_of_the_next_generation() {
+        let executor = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let _context = executor.enter();
+        let runtime: Arc<dyn Runtime> = Arc::new(TokioRuntime::from_current());
+        let file_system: Arc<dyn FileSystem> = Arc::new(MemoryFileSystem::new());
+        let options =
+            StoreOptions { storage_limit_bytes: Some(1 << 20), ..StoreOptions::for_simulation() };
+        let store = RegionStore::open_store(&options, &file_system, &runtime).unwrap();
+        let regions = RegionStore::load(store, PeerId([0; 16]), Incarnation(1), runtime).unwrap();
+        let holders = std::array::from_fn(|index| {
+            (Contact { id: PeerId([index as u8; 16]), address: ([0; 4], 1).into() }, Incarnation(1))
+        });
+        let adopt_generation = |generation| {
+            let rectangle = Rectangle::default();
+            let value = Descriptor::start_generation(rectangle.clone(), generation, holders).into();
+            !regions.adopt_descriptors(vec![Piece { rectangle, value }]).is_empty()
+        };
+        let put_row = |key: String| {
+            let (data, write_id) = (vec![0; 1000], WriteId(7));
+            let entry = Some(Entry::new(Version { counter: 1, write_id }, Some(&data)));
+            let info =
+                FragmentInfo { write_id, index: 0, counter: 1, stored_epoch: 0, length: 1000 };
+            let fragments = vec![Fragment { info, data: Some(data.into()) }];
+            let mut batch = WriteBatch::default();
+            batch.put_row(Key::from(key), Row { entry, fragments });
+            regions.store.write_batch(batch).is_ok()
+        };
+        assert!(adopt_generation(0) && put_row("leftover".into()) && adopt_generation(1));
+        assert!((0..2000).any(|index| !put_row(format!("new/{index}"))), "the store is not full");
+        assert!(!adopt_generation(2), "the adoption is not postponed");
+
+        let request = ReadArchives { interval: KeyInterval::default(), has_data: false };
+        let (pages, _) = regions.handle_read_archives(request).unwrap();
+        let first_keys = pages.iter().map(|x| (x.archive.generation, x.rows[0].key.to_string()));
+        assert_eq!(Vec::from_iter(first_keys), [(0, "leftover".into()), (1, "new/0".into())]);
     }
 }

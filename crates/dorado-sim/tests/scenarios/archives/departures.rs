@@ -80,20 +80,25 @@ fn accepted_spares_revive_no_key_after_their_merged_holders_have_failed() {
     });
 }
 
+/// Closes the loss, and purges the tombstones of `before` and of `other_count` keys that follow it.
+async fn purge_after_closure(cluster: &Cluster, peer: usize, other_count: usize) {
+    merge_and_close(cluster, peer, 1).await;
+    let keys = (0..other_count).map(|index| format!("before/{index}")).chain(["before".into()]);
+    let deletes = Vec::from_iter(keys.map(|key| Write { key: key.into(), value: None }));
+    let delete = async move |node: Node| {
+        let results = node.write_batch(deletes, STEP_TIMEOUT).await;
+        results.into_iter().try_fold(0, |highest, x| x.map(|x| x.version.counter.max(highest)))
+    };
+    let counter = cluster.run_request(peer, "delete", delete).await.unwrap();
+    wait_until(cluster, "a purge", || get_descriptor(cluster).counters.purged >= counter).await;
+}
+
 /// The holders archive only the span of so many tombstones. They then fail in pairs, each `delay` after the last
 /// one is replaced.
 fn assert_purged_span_outlasts_its_holders(delay: Duration) {
     run_outside_history(disable_spares(build_options(100_000)), async |cluster| {
         let (holders, others) = archive_range(cluster).await;
-        merge_and_close(cluster, others[0], 1).await;
-        let keys = (0..8200).map(|index| format!("before/{index}")).chain(["before".into()]);
-        let deletes = Vec::from_iter(keys.map(|key| Write { key: key.into(), value: None }));
-        let delete = async move |node: Node| {
-            let results = node.write_batch(deletes, STEP_TIMEOUT).await;
-            results.into_iter().try_fold(0, |highest, x| x.map(|x| x.version.counter.max(highest)))
-        };
-        let counter = cluster.run_request(others[0], "delete", delete).await.unwrap();
-        wait_until(cluster, "a purge", || get_descriptor(cluster).counters.purged >= counter).await;
+        purge_after_closure(cluster, others[0], 8200).await;
         let added = Vec::from_iter((0..14).map(|_| cluster.add_peer(Default::default())));
         cluster.sleep(4 * FAILURE_TIMEOUT).await;
         for pair in others.chunks(2) {
@@ -115,4 +120,35 @@ fn span_of_purged_tombstones_outlasts_its_holders() {
 #[test]
 fn span_of_purged_tombstones_outlasts_holders_that_fail_as_fast_as_they_are_replaced() {
     assert_purged_span_outlasts_its_holders(Duration::ZERO);
+}
+
+/// The holders lose their disks in groups, each as soon as the last one is synced. No peer is suspected meanwhile.
+fn assert_purge_outlasts_emptied_holders(other_count: usize) {
+    run_outside_history(disable_spares(build_options(100_000)), async |cluster| {
+        let (holders, others) = archive_range(cluster).await;
+        purge_after_closure(cluster, others[0], other_count).await;
+        for group in others.chunks(4) {
+            let epoch = get_descriptor(cluster).epoch;
+            group.iter().for_each(|&peer| empty_disks(cluster, peer..peer + 1));
+            wait_until(cluster, "the emptied holders are synced", || {
+                let descriptor = get_descriptor(cluster);
+                let entered = descriptor.slots.iter().filter(|slot| slot.entry_epoch > epoch);
+                entered.count() >= group.len() && descriptor.is_recorded_synced()
+            })
+            .await;
+        }
+        late_returns::return_and_merge(cluster, &holders, others[0]).await;
+        assert_values(cluster, others[0], &[("before", None), ("deleted/old", Some("before"))])
+            .await;
+    });
+}
+
+#[test]
+fn purged_tombstones_outlast_holders_that_are_emptied_as_fast_as_they_sync() {
+    assert_purge_outlasts_emptied_holders(10);
+}
+
+#[test]
+fn span_of_purged_tombstones_outlasts_holders_that_are_emptied_as_fast_as_they_sync() {
+    assert_purge_outlasts_emptied_holders(8200);
 }

@@ -175,32 +175,62 @@ fn accepted_spares_revive_no_key_that_an_absent_generation_has_merged() {
 #[test]
 fn holders_that_return_after_an_accepted_restore_are_merged() {
     run_outside_history(build_options(1000), async |cluster| {
-        let [spares, holders, added] = stop_range_with_outdated_spares(cluster).await;
-        start_peers(cluster, &spares);
-        cluster.sleep(20 * FAILURE_TIMEOUT).await;
-        accept_restore(cluster, spares[0], 1).await;
-        assert_values(cluster, added[0], &[("overwritten", Some("before"))]).await;
-        return_and_merge(cluster, &holders, added[0]).await;
-        assert_values(cluster, added[0], &LAST_VALUES).await;
+        let (holders, peer) = accept_outdated_spares(cluster).await;
+        assert_values(cluster, peer, &[("overwritten", Some("before"))]).await;
+        return_and_merge(cluster, &holders, peer).await;
+        assert_values(cluster, peer, &LAST_VALUES).await;
+    });
+}
+
+/// Accepts the outdated spares of a range. Returns its stopped holders, and a running peer.
+async fn accept_outdated_spares(cluster: &Cluster) -> (Vec<usize>, usize) {
+    let [spares, holders, added] = stop_range_with_outdated_spares(cluster).await;
+    start_peers(cluster, &spares);
+    cluster.sleep(20 * FAILURE_TIMEOUT).await;
+    accept_restore(cluster, spares[0], 1).await;
+    (holders, added[0])
+}
+
+fn assert_retraction_is_a_closed_loss(key: &str) {
+    run_outside_history(build_options(1000), async |cluster| {
+        let (holders, peer) = accept_outdated_spares(cluster).await;
+        let known_losses = get_descriptor(cluster).closed_losses.clone();
+        return_and_merge(cluster, &holders[..5], peer).await;
+        assert_values(cluster, peer, &[(key, None)]).await;
+        let is_new = |loss: &ClosedLoss| {
+            loss.interval.contains_key(key.as_bytes())
+                && known_losses.iter().all(|known| known.unix_time_s < loss.unix_time_s)
+        };
+        assert!(get_descriptor(cluster).closed_losses.iter().any(is_new));
     });
 }
 
 /// A mirror keeps a row only if a scan names a loss that it has not seen before.
 #[test]
 fn late_retraction_of_an_accepted_value_is_a_new_closed_loss() {
+    assert_retraction_is_a_closed_loss("overwritten");
+}
+
+#[test]
+fn unconfirmed_delete_of_an_accepted_value_is_a_new_closed_loss() {
+    assert_retraction_is_a_closed_loss("deleted");
+}
+
+#[test]
+fn backup_that_is_imported_after_a_late_retraction_yields_to_the_other_holders() {
     run_outside_history(build_options(1000), async |cluster| {
-        let [spares, holders, added] = stop_range_with_outdated_spares(cluster).await;
-        start_peers(cluster, &spares);
-        cluster.sleep(20 * FAILURE_TIMEOUT).await;
-        accept_restore(cluster, spares[0], 1).await;
-        let known_losses = get_descriptor(cluster).closed_losses.clone();
-        return_and_merge(cluster, &holders[..5], added[0]).await;
-        assert_values(cluster, added[0], &[("overwritten", None)]).await;
-        let is_new = |loss: &ClosedLoss| {
-            loss.interval.contains_key(b"overwritten")
-                && known_losses.iter().all(|known| known.unix_time_s < loss.unix_time_s)
-        };
-        assert!(get_descriptor(cluster).closed_losses.iter().any(is_new));
+        let (holders, peer) = accept_outdated_spares(cluster).await;
+        // A purge would hide the base of the tombstones.
+        for index in 0..20 {
+            write_value(cluster, peer, &format!("other/{index}"), Some("other")).await;
+        }
+        return_and_merge(cluster, &holders[..5], peer).await;
+        for key in ["overwritten", "deleted"] {
+            assert_values(cluster, peer, &[(key, None)]).await;
+            import_backup(cluster, peer, key, "before").await;
+        }
+        return_and_merge(cluster, &holders[5..], peer).await;
+        assert_values(cluster, peer, &LAST_VALUES).await;
     });
 }
 

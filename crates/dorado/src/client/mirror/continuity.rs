@@ -27,7 +27,7 @@ pub struct Continuity {
 }
 
 /// Keeps the versions of those keys that have the lowest hashes. As they may all expire, it also keeps that of the
-/// last reading of those stations that have the lowest hashes.
+/// last reading of those stations that have the lowest hashes, and that of the last key that is no reading.
 #[derive(Default)]
 pub struct VersionSample {
     by_key_hash: BTreeMap<u64, (String, String)>,
@@ -36,8 +36,8 @@ pub struct VersionSample {
 
 impl VersionSample {
     pub fn add_version(&mut self, key: &str, version: &str) {
-        let add_to_map = |map: &mut BTreeMap<u64, (String, String)>, name: &str| {
-            let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(name);
+        let hash_name = |name: &str| BuildHasherDefault::<DefaultHasher>::default().hash_one(name);
+        let add_to_map = |map: &mut BTreeMap<u64, (String, String)>, hash: u64| {
             if (map.len() < MAX_SAMPLE_COUNT || map.keys().next_back() >= Some(&hash))
                 && map.get(&hash).is_none_or(|(other, _)| other.as_str() <= key)
             {
@@ -47,10 +47,9 @@ impl VersionSample {
                 map.pop_last();
             }
         };
-        add_to_map(&mut self.by_key_hash, key);
-        if let Some((station, _)) = split_reading_key(key) {
-            add_to_map(&mut self.by_station_hash, station);
-        }
+        add_to_map(&mut self.by_key_hash, hash_name(key));
+        let station_hash = split_reading_key(key).map_or(0, |(station, _)| hash_name(station));
+        add_to_map(&mut self.by_station_hash, station_hash);
     }
 
     fn list_versions(&self) -> impl Iterator<Item = &(String, String)> {
@@ -94,9 +93,19 @@ impl Continuity {
         self.versions = united.list_versions().cloned().collect();
     }
 
+    /// Returns true if the sample has room for further keys.
+    pub fn is_sample_incomplete(&self) -> bool {
+        self.versions.len() < MAX_SAMPLE_COUNT
+    }
+
+    pub fn is_sample_empty(&self) -> bool {
+        self.versions.is_empty()
+    }
+
     /// Returns true if a key has its earlier version, or else if none contradicts its history and an earlier holder
-    /// remains. Fails if the answer depends on holders or expiry times that cannot be found.
-    pub async fn check_network(&mut self, client: &Client) -> Result<bool, ClientError> {
+    /// remains. Returns `None` if only that holder does, because emptied peers may keep their ids. Fails if the
+    /// answer depends on holders or expiry times that cannot be found.
+    pub async fn check_network(&mut self, client: &Client) -> Result<Option<bool>, ClientError> {
         // One unreadable key would fail a request for all.
         let read_base = async |key: &String| client.read_bases(vec![key.clone()]).await.ok()?.pop();
         let bases = join_all(self.versions.keys().map(read_base));
@@ -104,7 +113,9 @@ impl Continuity {
         let bases = self.remove_expired_keys(client, bases).await?;
         let holder_ids = location
             .map(|location| location.holders.into_iter().map(|holder| holder.peer_id).collect());
-        self.compare_network(bases, holder_ids)
+        let has_only_holders = bases.is_empty() && !self.holder_ids.is_empty();
+        let is_continued = self.compare_network(bases, holder_ids)?;
+        Ok((!is_continued || !has_only_holders).then_some(is_continued))
     }
 
     /// Returns the `bases` of the remaining keys. An expiry leaves no tombstone, so its base may go back.

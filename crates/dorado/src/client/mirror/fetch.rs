@@ -115,6 +115,24 @@ pub fn fetch_chunks(
         .try_buffered(CONCURRENT_FETCH_COUNT)
 }
 
+/// Returns a sample of the versions from `start` to before `end`, if they still have `digest` after the scan.
+pub async fn sample_versions(
+    client: &RetryingClient,
+    (start, end): &(String, Option<String>),
+    digest: &str,
+) -> Result<Option<VersionSample>, ClientError> {
+    let parameters = ScanParameters {
+        start: Some(start.clone()),
+        end: end.clone(),
+        keys_only: true,
+        no_cache: true,
+        ..Default::default()
+    };
+    let (_, versions, _) = client.retry_read(|client| scan_rows(client, &parameters)).await?;
+    let later = read_digest(client, start, end.as_deref()).await?;
+    Ok((later.digest.as_deref() == Some(digest)).then_some(versions))
+}
+
 /// Returns the stations of a chunk that have a file from before the expiry time of its `summary`.
 fn list_expiring_stations<'a>(
     file_prefixes: &'a BTreeSet<String>,

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use self::{
     chunk::{Chunks, RowCounts},
     continuity::Continuity,
-    fetch::{FetchedChunk, fetch_chunks, list_generations, read_digest},
+    fetch::{FetchedChunk, fetch_chunks, list_generations, read_digest, sample_versions},
     files::MirrorFiles,
 };
 use super::{
@@ -200,28 +200,14 @@ impl Mirror {
                 return Ok(());
             }
         };
-        if self.state.generations.replace_generations(generations) || !is_continued {
+        if self.state.generations.replace_generations(generations) || is_continued == Some(false) {
             self.state.chunks.protect_all();
         }
-        let comparisons: Vec<_> = stream::iter(self.state.chunks.list_digests())
-            .map(async |(start, end, digest)| {
-                let Some(digest) = digest else { return anyhow::Ok((start, end, None)) };
-                let current = read_digest(client, &start, end.as_deref()).await?;
-                let is_equal = current.digest == Some(digest) && current.next_key.is_none();
-                Ok((start, end, is_equal.then_some(current.closed_losses)))
-            })
-            .buffered(CONCURRENT_COMPARISON_COUNT)
-            .try_collect()
-            .await?;
-        let mut changed: Vec<(String, Option<String>)> = Vec::new();
-        for (start, end, closed_losses) in comparisons {
-            if closed_losses.is_some_and(|losses| self.state.chunks.knows_losses(&start, &losses)) {
-                continue;
-            }
-            match changed.last_mut() {
-                Some((_, last_end)) if last_end.as_ref() == Some(&start) => *last_end = end,
-                _ => changed.push((start, end)),
-            }
+        let mut changed = self.compare_chunks(client).await?;
+        // A digest covers the versions, so the sample of an unchanged chunk shows that the history continues.
+        if is_continued.is_none() && self.state.continuity.is_sample_empty() {
+            self.state.chunks.protect_all();
+            changed = vec![Default::default()];
         }
         let file_prefixes = self.state.file_hashes.keys().cloned().collect();
         let mut fetched_chunks = pin!(fetch_chunks(client, changed, network, &file_prefixes));
@@ -234,6 +220,43 @@ impl Mirror {
             }
         }
         Ok(())
+    }
+
+    /// Returns the intervals of the changed chunks, and fills the sample of versions from the others.
+    async fn compare_chunks(
+        &mut self,
+        client: &RetryingClient,
+    ) -> anyhow::Result<Vec<(String, Option<String>)>> {
+        let chunks = &self.state.chunks;
+        let comparisons: Vec<_> = stream::iter(chunks.list_digests())
+            .map(async |(start, end, digest)| {
+                let Some(digest) = digest else { return anyhow::Ok(((start, end), None)) };
+                let current = read_digest(client, &start, end.as_deref()).await?;
+                let is_equal = current.digest.as_ref() == Some(&digest)
+                    && current.next_key.is_none()
+                    && chunks.knows_losses(&start, &current.closed_losses);
+                Ok(((start, end), is_equal.then_some(digest)))
+            })
+            .buffered(CONCURRENT_COMPARISON_COUNT)
+            .try_collect()
+            .await?;
+        // The last readings of a station are the last to expire.
+        for (interval, digest) in comparisons.iter().rev() {
+            let continuity = &mut self.state.continuity;
+            if let Some(digest) = digest.as_ref().filter(|_| continuity.is_sample_incomplete())
+                && let Some(sample) = sample_versions(client, interval, digest).await?
+            {
+                continuity.add_sample(&sample);
+            }
+        }
+        let mut changed: Vec<(String, Option<String>)> = Vec::new();
+        for ((start, end), _) in comparisons.into_iter().filter(|(_, digest)| digest.is_none()) {
+            match changed.last_mut() {
+                Some((_, last_end)) if last_end.as_ref() == Some(&start) => *last_end = end,
+                _ => changed.push((start, end)),
+            }
+        }
+        Ok(changed)
     }
 
     fn apply_chunk(&mut self, mut fetched: FetchedChunk) -> anyhow::Result<()> {

@@ -256,31 +256,33 @@ async fn mirror_keeps_its_rows_after_a_forced_initialization() {
     assert_mirror_outlasts_initialization("--force", |_| {}).await;
 }
 
-/// A snapshot of the operator's machine has the marker with its original inode and creation time.
 #[tokio::test]
 async fn mirror_keeps_its_rows_after_an_initialization_from_a_snapshot() {
-    assert_mirror_outlasts_initialization("", |cluster| {
-        let path = cluster.get_path("cluster/network/uninitialized");
-        let metadata = fs::File::create(&path).unwrap().metadata().unwrap();
-        let time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        fs::write(path, format!("{} {}\n", metadata.ino(), time.unwrap_or_default().as_nanos()))
-            .unwrap();
-    })
-    .await;
+    assert_mirror_outlasts_initialization("", restore_marker).await;
 }
 
-async fn assert_mirror_outlasts_initialization(flags: &str, prepare_directory: fn(&Cluster)) {
-    let cluster = Cluster::start(14, "").await;
-    write_records(&cluster.create_client(0), &generate_records("a", 3, 100)).await;
-    let run_mirror = async |cluster: &Cluster| {
-        let output = cluster.run_dorado("mirror copy --timeout-ms 60000").await.assert_success();
-        let report: serde_json::Value = serde_json::from_str(&output).unwrap();
-        ["added_count", "removed_count", "kept_count"].map(|name| report[name].as_u64().unwrap())
-    };
-    assert_eq!(run_mirror(&cluster).await, [3, 0, 0]);
+/// A snapshot of the operator's machine has the marker with its original inode and creation time.
+fn restore_marker(cluster: &Cluster) {
+    let path = cluster.get_path("cluster/network/uninitialized");
+    let metadata = fs::File::create(&path).unwrap().metadata().unwrap();
+    let time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    fs::write(path, format!("{} {}\n", metadata.ino(), time.unwrap_or_default().as_nanos()))
+        .unwrap();
+}
 
+/// Returns the counts of added, removed and kept rows.
+async fn run_mirror(cluster: &Cluster) -> [u64; 3] {
+    let output = cluster.run_dorado("mirror copy --timeout-ms 60000").await.assert_success();
+    let report: serde_json::Value = serde_json::from_str(&output).unwrap();
+    ["added_count", "removed_count", "kept_count"].map(|name| report[name].as_u64().unwrap())
+}
+
+/// Removes `name` from each data directory, and initializes those peers again.
+async fn initialize_again(cluster: &Cluster, name: &str, flags: &str) -> Vec<Process> {
     cluster.kill_peers(0..14).await;
-    (0..14).for_each(|index| fs::remove_dir_all(cluster.get_peer(index).data_dir).unwrap());
+    for index in 0..14 {
+        fs::remove_dir_all(cluster.get_peer(index).data_dir.join(name)).unwrap();
+    }
     fs::remove_file(cluster.get_path("cluster/network/first-descriptor.json")).unwrap();
     let start_peer = |index| {
         let words = cluster.get_peer(index).command;
@@ -288,12 +290,67 @@ async fn assert_mirror_outlasts_initialization(flags: &str, prepare_directory: f
         command.args(&words[1..]);
         cluster.spawn_command(command)
     };
-    let _processes = Vec::from_iter((0..14).map(start_peer));
+    let processes = Vec::from_iter((0..14).map(start_peer));
+    wait_for_success(cluster, &format!("network init {flags}")).await;
+    processes
+}
+
+async fn assert_mirror_outlasts_initialization(flags: &str, prepare_directory: fn(&Cluster)) {
+    let cluster = Cluster::start(14, "").await;
+    write_records(&cluster.create_client(0), &generate_records("a", 3, 100)).await;
+    assert_eq!(run_mirror(&cluster).await, [3, 0, 0]);
+
     prepare_directory(&cluster);
-    wait_for_success(&cluster, &format!("network init {flags}")).await;
+    let _processes = initialize_again(&cluster, "", flags).await;
     let client = cluster.create_client(0).with_timeout(WAIT_TIMEOUT);
     client.put("b", "new").await.unwrap();
     assert_eq!(run_mirror(&cluster).await, [1, 0, 3]);
     client.delete("b").await.unwrap();
     assert_eq!(run_mirror(&cluster).await, [0, 1, 3]);
+}
+
+/// The state of release d77054e3 has no sampled versions, and no chunk changes before the initialization.
+#[tokio::test]
+async fn upgraded_mirror_keeps_its_rows_after_an_initialization_of_the_same_peers() {
+    let cluster = Cluster::start(14, "").await;
+    write_records(&cluster.create_client(0), &generate_records("a", 3, 100)).await;
+    assert_eq!(run_mirror(&cluster).await, [3, 0, 0]);
+    let path = cluster.get_path("copy/mirror.json");
+    let mut state: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    state.as_object_mut().unwrap().remove("continuity").unwrap();
+    fs::write(path, state.to_string()).unwrap();
+    assert_eq!(run_mirror(&cluster).await, [0, 0, 0]);
+
+    restore_marker(&cluster);
+    let _processes = initialize_again(&cluster, "store", "").await;
+    cluster.create_client(0).with_timeout(WAIT_TIMEOUT).put("b", "new").await.unwrap();
+    assert_eq!(run_mirror(&cluster).await, [1, 0, 3]);
+}
+
+#[tokio::test]
+async fn mirror_keeps_its_rows_after_an_initialization_in_which_its_sampled_keys_have_expired() {
+    let cluster = Cluster::start(14, "").await;
+    let format_key = |station: &str| format!("{station}/2020-01-01T00:00:00.000Z");
+    let stations = Vec::from_iter((0..40).map(|index| index.to_string()));
+    let client = cluster.create_client(0).with_timeout(WAIT_TIMEOUT);
+    for station in &stations {
+        client.put(&format_key(station), r#"{"$v":1}"#).await.unwrap();
+    }
+    assert_eq!(run_mirror(&cluster).await, [40, 0, 0]);
+    let state = fs::read_to_string(cluster.get_path("copy/mirror.json")).unwrap();
+    let station = stations.iter().find(|name| !state.contains(&format!("\"{}", format_key(name))));
+
+    restore_marker(&cluster);
+    let _processes = initialize_again(&cluster, "store", "").await;
+    let client = cluster.create_client(0).with_timeout(WAIT_TIMEOUT);
+    client.put(&format_key("new"), "1").await.unwrap();
+    let period = format!("forever --station {}", station.expect("32 keys are sampled"));
+    wait_for_success(&cluster, &format!("network retention set {period} --yes")).await;
+    wait_for_success(&cluster, "network retention set 30d --yes").await;
+    wait_until("the new reading has expired", async || {
+        ensure!(client.get(&format_key("new")).await?.is_none());
+        Ok(())
+    })
+    .await;
+    assert_eq!(run_mirror(&cluster).await, [0, 0, 40]);
 }
