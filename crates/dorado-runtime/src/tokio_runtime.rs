@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    os::unix::fs::FileExt,
+    io::{Read, Seek},
     time::{Duration, SystemTime},
 };
 
@@ -42,8 +42,9 @@ impl Runtime for TokioRuntime {
     }
 
     fn read_cpu_times(&self) -> Option<(Duration, Duration)> {
-        let mut buffer = [0; 64];
-        let length = self.statistics_file.as_ref()?.read_at(&mut buffer, 0).ok()?;
+        let (mut file, mut buffer) = (self.statistics_file.as_ref()?, [0; 64]);
+        // Only files on disks are read with `pread`, so a fault test of that call reaches nothing else.
+        let length = file.rewind().and_then(|()| file.read(&mut buffer)).ok()?;
         let fields = str::from_utf8(&buffer[..length]).ok()?.split_whitespace();
         let mut times = fields.map_while(|field| field.parse().ok()).map(Duration::from_nanos);
         times.next().zip(times.next())

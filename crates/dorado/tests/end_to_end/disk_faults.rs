@@ -224,8 +224,8 @@ async fn start_with_too_few_file_descriptors_loses_nothing() {
     let mut cluster = Cluster::start(14, "").await;
     let records = generate_records("a", 20, 20_000);
     cluster.write_all_fragments(0, &records).await;
-    // Only 10 peers restart, so nothing could repair a loss in the store of peer 0.
-    cluster.kill_peers(0..14).await;
+    // With 9 other peers, nothing can repair a loss in the store of peer 0, and each read needs it.
+    cluster.kill_peers([0, 10, 11, 12, 13]).await;
 
     // Each higher limit fails at a later step of the start, until one suffices.
     let mut errors = Vec::new();
@@ -254,8 +254,8 @@ async fn start_with_too_few_file_descriptors_loses_nothing() {
     }
     assert!(errors.iter().any(|error| error.contains("store")), "{errors:#?}");
 
-    cluster.restart_peers(0..10).await;
-    // The holders first wait for their four stopped witnesses.
+    cluster.restart_peers([0]).await;
+    // The peer first waits for its four stopped witnesses.
     let client = cluster.create_client(0);
     let timeout = std::time::Duration::from_secs(60);
     assert!(client.clone().with_timeout(timeout).get("absent").await.unwrap().is_none());
