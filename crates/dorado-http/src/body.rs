@@ -22,7 +22,7 @@ use http_body_util::BodyExt;
 use tokio::time::timeout;
 
 use crate::{
-    body_shares::ShareCharge,
+    body_shares::{BodyShares, ShareCharge},
     error::{ApiError, ErrorCode},
 };
 
@@ -47,6 +47,8 @@ pub struct RequestBody {
     charge: Option<MemoryCharge>,
     /// The body also counts here until it has arrived, and does not wait for room.
     pub share: Option<ShareCharge>,
+    /// Their stalled bodies are evicted if this one lacks room.
+    pub shares: Option<Arc<BodyShares>>,
     is_being_read: Arc<AtomicBool>,
 }
 
@@ -54,7 +56,15 @@ impl RequestBody {
     pub fn new(body: Body, headers: &HeaderMap, account: Arc<MemoryAccount>) -> RequestBody {
         let is_client_sending = !body.is_end_stream() && !headers.contains_key(header::EXPECT);
         let is_being_read = Arc::default();
-        RequestBody { body, is_client_sending, account, charge: None, share: None, is_being_read }
+        RequestBody {
+            body,
+            is_client_sending,
+            account,
+            charge: None,
+            share: None,
+            shares: None,
+            is_being_read,
+        }
     }
 
     /// Returns the account of the request.
@@ -104,7 +114,14 @@ impl RequestBody {
         let charge_share = |byte_count| share.map_or(Ok(()), |share| share.set_length(byte_count));
         charge_share(declared_bytes as usize)?;
         self.is_being_read.store(true, Relaxed);
-        let charge = self.charge.insert(self.account.charge_bytes(declared_bytes as usize).await);
+        let charge = self.charge.insert(self.account.charge_bytes(0).await);
+        let grow_charge = async |charge: &mut MemoryCharge, byte_count| {
+            if !charge.try_grow_to(byte_count) {
+                self.shares.as_deref().inspect(|shares| shares.evict_stalled_bodies());
+                charge.grow_to(byte_count).await;
+            }
+        };
+        grow_charge(charge, declared_bytes as usize).await;
         self.is_client_sending = false;
         let mut buffer = BytesMut::with_capacity(declared_bytes as usize);
         loop {
@@ -136,7 +153,8 @@ impl RequestBody {
                 charge_share(buffer.len() + chunk.len())
                     .inspect_err(|_| self.is_client_sending = true)?;
             }
-            charge.grow_to(buffer.len() + chunk.len()).await;
+            share.inspect(|share| share.record_progress());
+            grow_charge(charge, buffer.len() + chunk.len()).await;
             buffer.extend_from_slice(&chunk);
         }
     }

@@ -8,6 +8,7 @@
 mod authentication;
 mod body;
 mod body_shares;
+mod console_connection;
 mod console_request;
 mod conversion;
 mod dashboard;
@@ -245,6 +246,7 @@ impl Api {
         // Wrapped before the first error, so that a refused request's body is discarded too.
         let mut body = RequestBody::new(body, &head.headers, memory.account.clone());
         let node = authorized?.0.with_memory_account(memory.account.clone());
+        body.shares = roles.is_writer.then(|| self.budgets.get_shares());
         if !head.method.is_safe() && !roles.is_operator {
             body.share = self.budgets.assign_share(node.get_scope()?);
         }

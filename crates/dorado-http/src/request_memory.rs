@@ -56,6 +56,10 @@ impl Budgets {
         }
     }
 
+    pub fn get_shares(&self) -> Arc<BodyShares> {
+        self.shares.clone()
+    }
+
     /// Returns an account in the `budget` of a route, if a token with `roles` may use that one.
     pub fn assign_request(&self, budget: Budget, roles: Roles) -> RequestMemory {
         let (budget, admission_timeout) = match budget {
@@ -100,7 +104,18 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
-    use crate::route_class::RouteClass;
+    use crate::{route_class::RouteClass, routes::stations::compute_page_bytes};
+
+    #[test]
+    fn listings_that_wait_for_memory_leave_room_for_the_largest_one() {
+        let (budgets, rules) =
+            (Budgets::new(ServerLimits::default()), RouteClass::Stations.get_rules());
+        let accounts =
+            [(); 1000].map(|()| budgets.assign_request(rules.budget, Roles::default()).account);
+        let _charges =
+            accounts.each_ref().map(|account| charge_request(account, rules).now_or_never());
+        assert!(accounts[0].reserve_bytes(compute_page_bytes(10_000)).now_or_never().is_some());
+    }
 
     #[test]
     fn admin_requests_are_bounded_and_each_has_room_for_its_body() {

@@ -92,7 +92,8 @@ impl RouteClass {
             RouteClass::Scan => ("scan", Reader, Reads, QUORUM_BYTES, Irrelevant),
             RouteClass::Readings => ("readings", Reader, Reads, QUORUM_BYTES, Irrelevant),
             RouteClass::Digest => ("digest", Reader, Reads, REPORT_BYTES, Irrelevant),
-            RouteClass::Stations => ("stations", Reader, Reads, REPORT_BYTES, Irrelevant),
+            // It reserves its page, and holds these bytes while it waits for that.
+            RouteClass::Stations => ("stations", Reader, Reads, QUORUM_BYTES, Irrelevant),
             RouteClass::UpdateStation => ("put", Writer, Writes, 0, Refused),
             RouteClass::RemoveStation => ("delete", Writer, Writes, 0, Refused),
             RouteClass::Ranges => ("ranges", Reader, Surveys, 2 * REPORT_BYTES, Irrelevant),

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use axum::{Router, serve::Listener};
+use axum::{Extension, Router, serve::Listener};
 use dorado_client::IDLE_TIMEOUT;
 use futures::TryFutureExt;
 use hyper::{
@@ -26,9 +26,7 @@ use hyper_util::{
 };
 use rustix::process::{Resource, getrlimit};
 use tokio::{
-    io::{
-        AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, copy, duplex, sink, split,
-    },
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, duplex, split},
     net::{TcpListener, TcpStream},
     sync::{Notify, Semaphore, watch},
     task::JoinSet,
@@ -38,6 +36,7 @@ use tokio_io_timeout::TimeoutWriter;
 
 use crate::{
     body::DISCARD_TIMEOUT,
+    console_connection::ConsoleConnection,
     console_request::forward_requests,
     tls::{TlsCertificate, TlsConnection},
 };
@@ -240,26 +239,20 @@ async fn serve_connection(
     if !limits.repairs_request_target {
         return serve_requests(stream, address, limits, router, None).await;
     }
-    let (reader, mut writer) = stream.split();
+    let (reader, writer) = stream.split();
     let (server_end, console_end) = duplex(limits.max_header_bytes);
-    let (mut responses, mut requests) = split(console_end);
+    let (responses, mut requests) = split(console_end);
+    let connection = Arc::new(ConsoleConnection::default());
     let read_requests = async {
         // A reset ends the input too, and what has arrived before it is still served.
         let max_head_bytes = limits.max_header_bytes as u64;
-        _ = forward_requests(BufReader::new(reader), &mut requests, max_head_bytes).await;
+        let result = forward_requests(BufReader::new(reader), &mut requests, max_head_bytes).await;
+        connection.end_input(result);
         _ = requests.shutdown().await;
         std::future::pending().await
     };
-    let write_responses = async {
-        let mut writer = TimeoutWriter::new(&mut writer);
-        writer.set_timeout(Some(limits.write_timeout));
-        match copy(&mut responses, &mut Box::pin(writer)).await {
-            Err(error) if error.kind() != io::ErrorKind::TimedOut => {
-                _ = copy(&mut responses, &mut sink()).await
-            }
-            _ => {}
-        }
-    };
+    let write_responses = connection.write_responses(responses, writer, limits.write_timeout);
+    let router = router.layer(Extension(connection.clone()));
     let serve = async {
         serve_requests(server_end, address, limits, router, None).await;
         std::future::pending().await

@@ -18,6 +18,12 @@ impl Node {
         positions.collect()
     }
 
+    /// Returns false if the store is full or has failed.
+    pub fn can_save_spool_position(&self) -> bool {
+        let regions = &self.supervisor.get_peer().holder.regions;
+        !regions.has_failed() && regions.get_usage().repairable_bytes > 0
+    }
+
     /// Writes `position` at once. The output is true once it is durable, and false if the store is full or has failed.
     pub fn save_spool_position(
         &self,

@@ -7,6 +7,7 @@
 
 mod forwarding;
 mod key_selection;
+mod last_uploads;
 mod spool;
 mod spool_file;
 mod spool_state;
@@ -41,6 +42,7 @@ pub use self::{
     unreadable::list_unreadable_spools,
 };
 use self::{
+    last_uploads::{Arrival, LastUploads},
     spool::{CONSOLE_RETRY_PERIOD, Spool},
     writer::{Upload, UploadError},
 };
@@ -98,6 +100,7 @@ pub async fn serve_uploads(
         node,
         logins,
         spool: spool.clone(),
+        last_uploads: LastUploads::new(spool.clone()),
         body_budget,
         attempts: Mutex::default(),
         forwarder: forwarding::Forwarder::new(statistics.clone()),
@@ -169,6 +172,7 @@ struct Uploads {
     node: Node,
     logins: StationLogins,
     spool: Arc<Spool>,
+    last_uploads: Arc<LastUploads>,
     body_budget: Arc<MemoryBudget>,
     attempts: Mutex<LoginAttempts>,
     forwarder: forwarding::Forwarder,
@@ -200,6 +204,8 @@ impl Uploads {
                 return Err(Refusal::Invalid(StatusCode::BAD_REQUEST, "body is incomplete".into()));
             }
         };
+        let connection = head.extensions.get().cloned().expect("the server adds the connection");
+        let arrival = Arrival { connection, time: Instant::now() };
         let query = extract_query(head.uri.path_and_query().map_or("", |target| target.as_str()));
         if query.len() > MAX_FORM_BYTES {
             return Err(refuse_size());
@@ -256,15 +262,25 @@ impl Uploads {
             is_arrival_time: sent_time.is_none(),
             value: str::from_utf8(&reading.encode()).expect("a stored reading is JSON").to_owned(),
         };
-        self.spool_and_write(upload, &form).await
+        self.spool_and_write(upload, &form, arrival).await
     }
 
-    async fn spool_and_write(&self, upload: Upload, form: &UploadForm<'_>) -> Result<(), Refusal> {
+    async fn spool_and_write(
+        &self,
+        upload: Upload,
+        form: &UploadForm<'_>,
+        arrival: Arrival,
+    ) -> Result<(), Refusal> {
         let is_realtime = form.get_parameter("realtime") == Some("1");
         let deadline = Instant::now() + REALTIME_REPLY_TIMEOUT;
         let retry_period =
             if is_realtime { find_realtime_retry_period(form) } else { CONSOLE_RETRY_PERIOD };
-        let (entry, spool_result) = self.spool.add_upload(upload, retry_period).await;
+        let entry =
+            (self.last_uploads.find_undelivered_entry(&upload, &arrival, retry_period).await)
+                .unwrap_or_else(|| self.spool.add_upload(upload, retry_period));
+        let delivery = (entry.upload.is_arrival_time)
+            .then(|| self.last_uploads.track_upload(entry.clone(), arrival.clone()));
+        let spool_result = self.spool.flush_entry(&entry).await;
         let write = self.spool.write_entry(&entry);
         let result = if is_realtime { timeout_at(deadline, write).await } else { Ok(write.await) };
         let retry_after_s = match &result {
@@ -275,10 +291,14 @@ impl Uploads {
         };
         let cause = match result {
             Ok(Ok(())) => {
-                return self.spool.confirm_entry(&entry).await.map_err(|error| {
+                self.spool.confirm_entry(&entry).await.map_err(|error| {
                     let cause = "the reading is stored, but the spool cannot record this reply";
                     Refusal::Unavailable(format!("{cause}: {error}"))
-                });
+                })?;
+                if let Some(delivery) = delivery {
+                    arrival.connection.track_response(delivery);
+                }
+                return Ok(());
             }
             Ok(Err(error)) if error.is_final() => return Err(error.into()),
             Ok(Err(error)) => error.to_string(),

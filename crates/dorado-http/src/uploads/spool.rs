@@ -88,6 +88,10 @@ pub struct Spool {
     options: SpoolOptions,
     /// The highest attempt count that the store has been given.
     saved_attempt_count: Mutex<u64>,
+    /// The highest one that it has synced.
+    durable_attempt_count: Mutex<Option<u64>>,
+    /// True if the store's last sync of a count has timed out.
+    is_position_late: AtomicBool,
     /// That of the file after the last update.
     fingerprint: Mutex<Option<FileFingerprint>>,
     /// True while the file at the spool's path is one that could not be read.
@@ -118,6 +122,8 @@ impl Spool {
             needs_rename: needs_rename.into(),
             state: state.into(),
             saved_attempt_count: 0.into(),
+            durable_attempt_count: None.into(),
+            is_position_late: false.into(),
             fingerprint: None.into(),
             undecided_file: Arc::new(UndecidedFile::new(&options.path).into()),
             options,
@@ -153,6 +159,8 @@ impl Spool {
             state: state.into(),
             options: SpoolOptions { path, max_disk_bytes },
             saved_attempt_count: 0.into(),
+            durable_attempt_count: None.into(),
+            is_position_late: false.into(),
             fingerprint: None.into(),
             needs_rename: false.into(),
             undecided_file: self.undecided_file.clone(),
@@ -170,22 +178,33 @@ impl Spool {
         tracing::info!("replayed and removed {}", spool.options.path.display());
     }
 
-    /// Returns the entry of `upload`, and whether it is durable. See [`SpoolState::add_upload`].
-    pub async fn add_upload(
-        self: &Arc<Self>,
-        upload: Upload,
-        retry_period: Duration,
-    ) -> (SpoolEntry, io::Result<()>) {
-        let restore_rank = self.node.get_restore_rank();
-        let entry = {
-            let mut state = self.state.lock();
-            let entry = state.add_upload(upload, retry_period, restore_rank);
-            if !state.contains_entry(entry.id) {
-                return (entry, Err(io::Error::other("the spool is full")));
-            }
-            entry
-        };
-        (entry, self.flush_records().await)
+    /// Returns the entry of `upload`. See [`SpoolState::add_upload`].
+    pub fn add_upload(&self, upload: Upload, retry_period: Duration) -> SpoolEntry {
+        // Without a rank, an upload counts as attempted in every copy of the file. So it needs no count in the store.
+        let can_save_position =
+            self.node.can_save_spool_position() && !self.is_position_late.load(Relaxed);
+        let restore_rank = can_save_position.then(|| self.node.get_restore_rank());
+        self.state.lock().add_upload(upload, retry_period, restore_rank)
+    }
+
+    pub fn contains_entry(&self, entry: &SpoolEntry) -> bool {
+        self.state.lock().contains_entry(entry.id)
+    }
+
+    /// Makes `entry` durable.
+    pub async fn flush_entry(self: &Arc<Self>, entry: &SpoolEntry) -> io::Result<()> {
+        if !self.contains_entry(entry) {
+            return Err(io::Error::other("the spool is full"));
+        }
+        self.flush_records().await
+    }
+
+    /// Undoes [`Spool::confirm_entry`] from the next flush on, unless the spool is full.
+    pub fn restore_entry(&self, entry: &SpoolEntry) {
+        let mut state = self.state.lock();
+        if state.has_space_for(entry) {
+            state.restore_acknowledged_entry(entry);
+        }
     }
 
     /// Removes the acknowledged `entry` before its console is told `success`. An equal upload is then a new
@@ -197,7 +216,9 @@ impl Spool {
         self.state.lock().apply_record(Record::Removed { id: entry.id });
         match self.flush_records().await {
             Err(error) if entry.upload.is_arrival_time && was_in_file && is_in_file() => {
-                self.state.lock().restore_acknowledged_entry(entry);
+                let mut state = self.state.lock();
+                state.request_replacement();
+                state.restore_acknowledged_entry(entry);
                 return Err(error);
             }
             Err(error) => tracing::warn!(%error, "cannot write the upload spool"),
@@ -235,6 +256,7 @@ impl Spool {
             entry.is_loaded && entry.restore_rank != Some(self.node.get_restore_rank());
         let (spool, id, upload) = (self.clone(), entry.id, entry.upload.clone());
         let (is_loaded, is_deferred) = (entry.is_loaded, entry.is_deferred.clone());
+        let has_succeeded = entry.has_succeeded.clone();
         let write = tokio::spawn(async move {
             let last_attempt = spool.state.lock().get_last_attempt(id);
             let record_attempt = |attempt| spool.save_attempt(id, attempt);
@@ -249,7 +271,10 @@ impl Spool {
                 _ => None,
             };
             match (&result, set_aside_offset_ms) {
-                (Ok(()), _) => spool.save_record(Record::Acknowledged { id }).await,
+                (Ok(()), _) => {
+                    has_succeeded.store(true, Relaxed);
+                    spool.save_record(Record::Acknowledged { id }).await;
+                }
                 (Err(error), Some(offset_ms)) => {
                     spool.set_aside_upload(upload.clone(), offset_ms).await?;
                     tracing::warn!(%error, upload.station, upload.unix_time_ms, "set an upload aside");
@@ -274,36 +299,59 @@ impl Spool {
         }
     }
 
-    /// Fails if the file may have the upload without `attempt`. After a restart, that upload would
-    /// count as never written, and would undo a delete.
+    /// Fails if the file may have the upload without `attempt`, or if a backup may and the store cannot reveal that.
+    /// After a restart, that upload would count as never written, and would undo a delete.
     async fn save_attempt(self: &Arc<Self>, id: u64, attempt: Attempt) -> Result<(), UploadError> {
         let position = self.state.lock().add_attempt(id, attempt);
         let is_outdated = || self.state.lock().may_file_lack_attempt(id);
         // An update that starts later includes the attempt, and one that fails may add nothing.
         let was_outdated = is_outdated();
-        match self.flush_records().await {
-            Ok(()) => {
-                self.state.lock().mark_attempt_saved(id);
-                self.save_position(position).await;
-            }
+        let flush_result = self.flush_records().await;
+        let file_position = match &flush_result {
+            Ok(()) => Some(position),
             Err(error) if was_outdated && is_outdated() => {
                 return Err(UploadError::Unrecorded(error.to_string()));
             }
-            Err(error) => tracing::warn!(%error, "cannot write the upload spool"),
+            Err(error) => {
+                tracing::warn!(%error, "cannot write the upload spool");
+                self.state.lock().get_loaded_position(id)
+            }
+        };
+        if let Some(position) = file_position
+            && !self.save_position(position).await
+            && self.state.lock().needs_saved_position(id)
+        {
+            return Err(UploadError::Unrecorded(
+                "this peer's store is full, failed or slow".into(),
+            ));
+        }
+        if flush_result.is_ok() {
+            self.state.lock().mark_attempt_saved(id);
         }
         Ok(())
     }
 
-    /// Gives the store `position`, which the file has. A full or failed store stops no upload.
-    async fn save_position(&self, SpoolPosition { spool_id, attempt_count }: SpoolPosition) {
-        let sync = {
+    /// Gives the store `position`, which the file has. Returns true if that is durable.
+    async fn save_position(self: &Arc<Self>, position: SpoolPosition) -> bool {
+        let (attempt_count, sync) = {
             let mut saved_count = self.saved_attempt_count.lock();
-            *saved_count = attempt_count.max(*saved_count);
-            self.node.save_spool_position(spool_id, *saved_count)
+            if *self.durable_attempt_count.lock() >= Some(position.attempt_count) {
+                return true;
+            }
+            *saved_count = position.attempt_count.max(*saved_count);
+            (*saved_count, self.node.save_spool_position(position.spool_id, *saved_count))
         };
-        if timeout(FLUSH_TIMEOUT, sync).await != Ok(true) {
-            tracing::debug!("cannot save the position of the upload spool in the store");
-        }
+        let spool = self.clone();
+        // A sync that outlasts the timeout still serves the next attempt.
+        let sync = tokio::spawn(async move {
+            let is_durable = sync.await;
+            let mut durable_count = spool.durable_attempt_count.lock();
+            *durable_count = durable_count.max(is_durable.then_some(attempt_count));
+            is_durable
+        });
+        let result = timeout(FLUSH_TIMEOUT, sync).await;
+        self.is_position_late.store(result.is_err(), Relaxed);
+        matches!(result, Ok(Ok(true)))
     }
 
     /// Gives the row a time that no other reading has, so that an import replaces none. Prefers `offset_ms`.
@@ -327,7 +375,7 @@ impl Spool {
         self.flush_or_warn().await;
     }
 
-    async fn flush_or_warn(self: &Arc<Self>) {
+    pub async fn flush_or_warn(self: &Arc<Self>) {
         if let Err(error) = self.flush_records().await {
             tracing::warn!(%error, "cannot write the upload spool");
         }
@@ -350,7 +398,7 @@ impl Spool {
                 }
                 let Some(update) = spool.state.lock().take_update() else { return Ok(()) };
                 let result = match &update {
-                    FileUpdate::Append(records) => append_records(path, records),
+                    FileUpdate::Append(records) => append_records(path, records, expected),
                     FileUpdate::Replace(records) => replace_records(path, records),
                 };
                 let fingerprint =

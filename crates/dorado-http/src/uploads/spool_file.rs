@@ -55,6 +55,19 @@ pub enum Record {
     },
 }
 
+impl Record {
+    /// Returns true if attempts lie between `previous` and the position of this record.
+    pub fn skips_attempts(&self, previous: SpoolPosition) -> bool {
+        let next =
+            SpoolPosition { attempt_count: previous.attempt_count.saturating_add(1), ..previous };
+        match self {
+            Record::Added { position, .. } => *position > Some(previous),
+            Record::Attempted { position, .. } => *position > Some(next),
+            _ => false,
+        }
+    }
+}
+
 pub fn encode_record(record: &Record) -> String {
     let json = serde_json::to_string(record).expect("a record serializes");
     format!("\n{}{json}", &blake3::hash(json.as_bytes()).to_hex()[..CHECKSUM_DIGIT_COUNT])
@@ -104,11 +117,19 @@ impl From<fs::Metadata> for FileFingerprint {
     }
 }
 
-/// Appends encoded `records` to the existing file durably.
-pub fn append_records(path: &Path, records: &str) -> io::Result<FileFingerprint> {
+/// Appends encoded `records` to the existing file durably. Fails if another process has changed its inode or
+/// its length since it had the fingerprint `expected`.
+pub fn append_records(
+    path: &Path,
+    records: &str,
+    expected: Option<FileFingerprint>,
+) -> io::Result<FileFingerprint> {
     let mut file = File::options().append(true).open(path)?;
     file.write_all(records.as_bytes())?;
-    let fingerprint = file.metadata()?.into();
+    let fingerprint @ FileFingerprint(inode, length, ..) = file.metadata()?.into();
+    if expected.is_none_or(|old| (old.0, old.1 + records.len() as u64) != (inode, length)) {
+        return Err(io::Error::other("another process has written the spool"));
+    }
     file.sync_data().map(|()| fingerprint)
 }
 

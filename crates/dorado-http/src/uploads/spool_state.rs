@@ -4,7 +4,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
-    sync::{Arc, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -34,6 +37,8 @@ pub struct SpoolEntry {
     pub is_loaded: bool,
     /// True once this process has failed to write it, and has kept it for a retry.
     pub is_deferred: Arc<AtomicBool>,
+    /// True once a write is acknowledged, also if the spool does not contain the entry.
+    pub has_succeeded: Arc<AtomicBool>,
     last_attempt: Option<Attempt>,
     is_attempt_saved: bool,
     is_acknowledged: bool,
@@ -55,11 +60,23 @@ impl SpoolEntry {
             restore_rank,
             is_loaded: false,
             is_deferred: Arc::default(),
+            has_succeeded: Arc::default(),
             last_attempt: None,
             is_attempt_saved: true,
             is_acknowledged: false,
             reserved_bytes: record.len() + PROGRESS_RECORD_BYTES,
         }
+    }
+
+    /// Returns true if `upload` has the same value, and is at most `retry_period` apart.
+    pub fn is_repeated_by(&self, upload: &Upload, retry_period: Duration) -> bool {
+        let age_ms = upload.unix_time_ms.abs_diff(self.upload.unix_time_ms);
+        self.upload.value == upload.value && Duration::from_millis(age_ms) <= retry_period
+    }
+
+    /// Returns true if a write of it is acknowledged.
+    pub fn is_stored(&self) -> bool {
+        self.has_succeeded.load(Relaxed)
     }
 
     /// Without `is_retryable`, the records fix the upload's time. The later upload that has ended the retries may
@@ -117,6 +134,8 @@ pub struct SpoolState {
     next_id: u64,
     /// `None` if no record has one, as in a file of an earlier release.
     position: Option<SpoolPosition>,
+    /// That of the loaded records. The store may lack it.
+    loaded_position: SpoolPosition,
     /// The file has no entry from this id on. The second is the same before the last update.
     file_end_id: u64,
     previous_file_end_id: u64,
@@ -132,7 +151,15 @@ impl SpoolState {
     /// Restores the state from `records`. The file and its replacement stay within `max_disk_bytes`.
     pub fn new(records: impl IntoIterator<Item = Record>, max_disk_bytes: usize) -> SpoolState {
         let mut state = SpoolState { max_reserved_bytes: max_disk_bytes / 3, ..Default::default() };
-        records.into_iter().for_each(|record| state.apply_record(record));
+        // Records that follow a backup, or a corrupt record, skip some attempts of the entries before them.
+        let mut gap_end_id = 0;
+        for record in records {
+            if state.position.is_some_and(|position| record.skips_attempts(position)) {
+                gap_end_id = state.next_id;
+            }
+            state.apply_record(record);
+        }
+        state.entries.range_mut(..gap_end_id).for_each(|(_, entry)| entry.restore_rank = None);
         if state.position.is_none() {
             // An earlier release recorded its 200 only after sending it, so an equal upload may be a new reading.
             let ids = Vec::from_iter(state.list_entries(true).map(|entry| entry.id));
@@ -156,6 +183,17 @@ impl SpoolState {
             position.attempt_count = saved_count;
             self.entries.values_mut().for_each(|entry| entry.restore_rank = None);
         }
+        self.loaded_position = *position;
+    }
+
+    /// Returns the position that the store needs before a write of the entry `id`, if the file cannot be updated.
+    pub fn get_loaded_position(&self, id: u64) -> Option<SpoolPosition> {
+        self.entries.get(&id)?.is_loaded.then_some(self.loaded_position)
+    }
+
+    /// Returns true if a backup of the file may have the entry `id`, and take it for one that was never attempted.
+    pub fn needs_saved_position(&self, id: u64) -> bool {
+        self.entries.get(&id).is_some_and(|entry| entry.restore_rank.is_some())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -179,20 +217,17 @@ impl SpoolState {
         &mut self,
         upload: Upload,
         retry_period: Duration,
-        restore_rank: u64,
+        restore_rank: Option<u64>,
     ) -> SpoolEntry {
         let upload = Arc::new(upload);
         if let Some(entry) = self.ids.get(&RetryKey::new(&upload)).map(|id| &self.entries[id])
-            && entry.upload.value == upload.value
-            && let age_ms = upload.unix_time_ms.abs_diff(entry.upload.unix_time_ms)
-            && Duration::from_millis(age_ms) <= retry_period
+            && entry.is_repeated_by(&upload, retry_period)
         {
             return entry.clone();
         }
-        let restore_rank = Some(restore_rank);
         let entry = SpoolEntry::new(self.next_id, upload.clone(), restore_rank);
         self.next_id += 1;
-        if self.reserved_bytes + entry.reserved_bytes > self.max_reserved_bytes {
+        if !self.has_space_for(&entry) {
             // No record shows that the earlier upload's retries have ended.
             if self.ids.remove(&RetryKey::new(&upload)).is_some() {
                 self.unwritten_records = None;
@@ -206,6 +241,10 @@ impl SpoolState {
             position: self.position,
         });
         self.entries[&entry.id].clone()
+    }
+
+    pub fn has_space_for(&self, entry: &SpoolEntry) -> bool {
+        self.reserved_bytes + entry.reserved_bytes <= self.max_reserved_bytes
     }
 
     /// Applies `record`, and queues it for the file unless it changes nothing.
@@ -246,6 +285,7 @@ impl SpoolState {
                 let entry = self.entries.get_mut(&id)?;
                 self.pending_times.remove(&(entry.upload.unix_time_ms, id));
                 entry.is_acknowledged = true;
+                entry.has_succeeded.store(true, Relaxed);
                 entry.outcome = Arc::new(Some(Ok(())).into());
             }
             Record::Removed { id } => {
@@ -274,10 +314,9 @@ impl SpoolState {
         }
     }
 
-    /// Undoes the removal of `entry`, which is acknowledged. The next update replaces the file.
+    /// Undoes the removal of `entry`, which is acknowledged.
     pub fn restore_acknowledged_entry(&mut self, entry: &SpoolEntry) {
         let (id, upload, restore_rank) = (entry.id, entry.upload.clone(), entry.restore_rank);
-        self.unwritten_records = None;
         if !self.contains_entry(id) {
             self.apply_record(Record::Added { id, upload, restore_rank, position: self.position });
             self.apply_record(Record::Acknowledged { id });
@@ -345,7 +384,7 @@ mod tests {
     fn add_upload(state: &mut SpoolState, second: i64, is_arrival_time: bool, value: &str) -> u64 {
         let (station, token, value) = ("8812".into(), "token".into(), value.into());
         let upload = Upload { station, token, unix_time_ms: second * 1000, is_arrival_time, value };
-        state.add_upload(upload, Duration::from_secs(30), 0).id
+        state.add_upload(upload, Duration::from_secs(30), Some(0)).id
     }
 
     #[test]
@@ -381,6 +420,25 @@ mod tests {
             let Some(FileUpdate::Replace(records)) = state.take_update() else { panic!("no file") };
             let loaded = &mut SpoolState::new(records, 1 << 20);
             assert_eq!(add_upload(loaded, 10, true, "a") == id, is_retry);
+        }
+    }
+
+    #[test]
+    fn entries_before_a_gap_in_the_attempt_counts_count_as_attempted() {
+        let attempt = Attempt { key_index: 0, tombstone: None, min_counter: None };
+        let state = &mut SpoolState::new(Vec::new(), 1 << 20);
+        state.check_position(&BTreeMap::new(), 0);
+        let id = add_upload(state, 0, false, "a");
+        let Some(FileUpdate::Replace(backup)) = state.take_update() else { panic!("no file") };
+        let position = Some(state.add_attempt(id, attempt.clone()));
+        let attempted = Record::Attempted { id, attempt, position };
+        let upload = state.entries[&id].upload.clone();
+        let added = Record::Added { id: 1, upload, restore_rank: Some(0), position };
+        for (appended, expected) in [(vec![attempted, added.clone()], Some(0)), (vec![added], None)]
+        {
+            let loaded = SpoolState::new([backup.clone(), appended].concat(), 1 << 20);
+            let ranks = Vec::from_iter(loaded.list_entries(false).map(|entry| entry.restore_rank));
+            assert_eq!(ranks, [expected, Some(0)]);
         }
     }
 

@@ -1,6 +1,10 @@
 //! Starts peers. Each has its own runtime, so that one can be stopped like a process.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::{Arc, mpsc},
+    time::Duration,
+};
 
 use dorado_client::Client;
 use dorado_core::{Contact, quorum::SLOT_COUNT};
@@ -24,6 +28,7 @@ pub struct Peer {
     pub client: Client,
     pub contact: Contact,
     pub node: Node,
+    pub file_system: Arc<MemoryFileSystem>,
     runtime: Option<Runtime>,
 }
 
@@ -33,6 +38,8 @@ impl Peer {
         let credentials = Credentials::new(&Invitation::create(root_key), &PeerKey::generate());
         let root_public_key = root_key.get_public_key();
         let operator_token = root_key.issue_credential(Scope::Operator).to_token();
+        let file_system = Arc::new(MemoryFileSystem::new());
+        let store_file_system = file_system.clone();
         let startup = runtime.spawn(async move {
             let any_port: SocketAddr = "127.0.0.1:0".parse().unwrap();
             let id = credentials.get_peer_id();
@@ -44,7 +51,7 @@ impl Peer {
             let environment = Environment {
                 runtime: Arc::new(TokioRuntime::from_current()),
                 transport: Arc::new(transport),
-                file_system: Arc::new(MemoryFileSystem::new()),
+                file_system: store_file_system,
                 position_record: None,
             };
             let node =
@@ -52,7 +59,16 @@ impl Peer {
             (start_server(&node, ServerLimits::default()).await, contact, node)
         });
         let (client, contact, node) = startup.await.unwrap();
-        Peer { client, contact, node, runtime: Some(runtime) }
+        Peer { client, contact, node, file_system, runtime: Some(runtime) }
+    }
+
+    /// Blocks the only worker thread of this peer until the result is dropped.
+    pub fn pause_runtime(&self) -> mpsc::SyncSender<()> {
+        let (sender, receiver) = mpsc::sync_channel(0);
+        self.runtime.as_ref().unwrap().spawn(async move { receiver.iter().count() });
+        // This returns once the task runs.
+        sender.send(()).unwrap();
+        sender
     }
 
     /// Serves this peer's API on a second port.

@@ -204,8 +204,8 @@ async fn only_an_operator_uses_the_budget_of_surveys() {
     }
 }
 
-/// Checks that a station can write and read while each of `scopes` stalls as many bodies as it can.
-async fn check_stalled_bodies(scopes: &[Scope], route: &str, value_bytes: usize) {
+/// Makes each of `scopes` stall as many bodies as it can. Returns the client of another station.
+async fn stall_bodies(scopes: &[Scope], route: &str) -> (Cluster, Client, Vec<Connection>) {
     let cluster = Cluster::start().await;
     let limits =
         ServerLimits { max_buffered_bytes: 1 << 20, max_read_bytes: 1 << 20, ..Default::default() };
@@ -224,6 +224,12 @@ async fn check_stalled_bodies(scopes: &[Scope], route: &str, value_bytes: usize)
             connections.push(connection);
         }
     }
+    (cluster, client, connections)
+}
+
+/// Checks that a station can write and read while each of `scopes` stalls as many bodies as it can.
+async fn check_stalled_bodies(scopes: &[Scope], route: &str, value_bytes: usize) {
+    let (_cluster, client, _connections) = stall_bodies(scopes, route).await;
     client.put("b/key", vec![1; value_bytes]).await.unwrap();
     assert_eq!(client.get("b/key").await.unwrap().unwrap().value, vec![1; value_bytes]);
 }
@@ -246,12 +252,13 @@ async fn stalled_bodies_of_many_stations_leave_room_for_others() {
     check_stalled_bodies(&scopes, "batch", 5).await;
 }
 
-/// A known issue: a large request starts only within two thirds of the budget.
 #[tokio::test]
-#[should_panic(expected = "overloaded")]
 async fn stalled_bodies_of_two_stations_leave_room_for_a_large_write() {
     let scopes = ["a", "c"].map(|station| Scope::Station(station.into()));
-    check_stalled_bodies(&scopes, "batch", 300_000).await;
+    let (cluster, client, _connections) = stall_bodies(&scopes, "batch").await;
+    let is_written = async || client.put("b/key", vec![1; 300_000]).await.is_ok();
+    wait_until("the write displaces the stalled bodies", is_written).await;
+    assert!(cluster.get_client(0).get("b/key").await.unwrap().is_some());
 }
 
 /// A known issue: each scan holds 49 MB and counts for 20 MB, and reads have a budget of 48 MB.

@@ -1,6 +1,9 @@
 //! Station uploads.
 
-use std::time::Duration;
+use std::{
+    io::Write,
+    time::{Duration, Instant},
+};
 
 use dorado_client::{Client, ScanParameters, Timestamp};
 use dorado_http::{
@@ -12,7 +15,7 @@ use tempfile::TempDir;
 use tokio::net::TcpListener;
 
 use crate::{
-    cluster::{Cluster, wait_until},
+    cluster::{Cluster, Peer, wait_until},
     raw_http::{Connection, send_request},
 };
 
@@ -468,9 +471,17 @@ async fn assert_restored_spool_keeps_reading_deleted(
     after_delete: impl AsyncFnOnce(&Client, &str),
 ) {
     let fixture = Fixture::start().await;
-    let get_path = |name: &str| fixture.directory.path().join(name);
     let update = format!("{UPDATE}&{LOGIN}&dateutc=2027-01-07+15:00:00&UV=1");
     fixture.assert_reply(&update, "", 200, "success").await;
+    assert_restored_upload_stays_deleted(&fixture, after_delete).await;
+}
+
+/// Deletes the only reading, and replays a backup of the spool from before its first attempt.
+async fn assert_restored_upload_stays_deleted(
+    fixture: &Fixture,
+    after_delete: impl AsyncFnOnce(&Client, &str),
+) {
+    let get_path = |name: &str| fixture.directory.path().join(name);
     let contents = std::fs::read_to_string(get_path("spool-0")).unwrap();
     let client = fixture.cluster.get_client(0);
     let key = "8812/2027-01-07T15:00:00.000Z";
@@ -546,6 +557,107 @@ async fn retry_without_a_time_is_stored_once_although_its_200_was_lost() {
     tokio::time::sleep(Duration::from_millis(10)).await;
     fixture.assert_reply(UNTIMED_UPDATE, "", 200, "success").await;
     assert_eq!(fixture.list_records().await.len(), 1, "the retry is stored again");
+}
+
+/// Sends an upload without a time. The listener runs on this thread, so it reads nothing before the next await.
+fn start_untimed_upload(console: &Client) -> std::net::TcpStream {
+    let mut stream = std::net::TcpStream::connect(console.get_address()).unwrap();
+    stream.write_all(format!("{UNTIMED_UPDATE} HTTP/1.1\r\n\r\n").as_bytes()).unwrap();
+    stream
+}
+
+impl Fixture {
+    /// Returns the contents of `spool-0` once its last record is of the kind `name`.
+    async fn wait_for_last_record(&self, name: &str) -> String {
+        let contents = std::cell::RefCell::new(String::new());
+        wait_until(&format!("the spool ends with `{name}`"), async || {
+            let path = self.directory.path().join("spool-0");
+            contents.replace(std::fs::read_to_string(path).unwrap_or_default());
+            contents.borrow().lines().last().is_some_and(|record| record.contains(name))
+        })
+        .await;
+        contents.into_inner()
+    }
+
+    /// Repeats the upload without a time that was first sent after `start_time`.
+    async fn assert_retry_is_stored_once(&self, console: &Client, start_time: Instant) {
+        // An equal reading within the keys of one time would be the same upload.
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        assert_eq!(send_request(console, UNTIMED_UPDATE, "").await.status, 200);
+        let is_retry_late = start_time.elapsed() > Duration::from_secs(30);
+        assert!(self.list_records().await.len() == 1 || is_retry_late, "the retry is stored again");
+    }
+}
+
+/// A peer that was paused finds the upload and the end of its connection together.
+#[tokio::test]
+async fn retry_without_a_time_is_stored_once_if_its_console_closed_before_the_200() {
+    let (fixture, start_time) = (Fixture::start().await, Instant::now());
+    drop(start_untimed_upload(&fixture.console));
+    fixture.wait_for_last_record("removed").await;
+    fixture.assert_retry_is_stored_once(&fixture.console, start_time).await;
+}
+
+#[tokio::test]
+async fn retry_without_a_time_is_stored_once_after_a_timeout_of_its_console_and_a_restart() {
+    let (fixture, start_time) = (Fixture::start().await, Instant::now());
+    let pauses = Vec::from_iter(fixture.cluster.peers[11..].iter().map(Peer::pause_runtime));
+    let stream = start_untimed_upload(&fixture.console);
+    fixture.wait_for_last_record("added").await;
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    drop((stream, pauses));
+    let contents = fixture.wait_for_last_record("acknowledged").await;
+    std::fs::write(fixture.directory.path().join("spool-2"), contents).unwrap();
+    let console = start_listener(&fixture.cluster, &fixture.directory, 2).await;
+    fixture.assert_retry_is_stored_once(&console, start_time).await;
+}
+
+#[tokio::test]
+async fn equal_readings_of_a_console_that_reads_no_response_are_all_stored() {
+    let fixture = Fixture::start().await;
+    for expected_count in 1..=3 {
+        drop(start_untimed_upload(&fixture.console));
+        let is_stored = async || fixture.list_records().await.len() == expected_count;
+        wait_until("the reading is stored", is_stored).await;
+        fixture.wait_for_last_record("removed").await;
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+impl Fixture {
+    /// Fills or frees the disk of the store of peer 0. The 13 other holders suffice for a write.
+    async fn set_store_full(&self, is_full: bool) {
+        let peer = &self.cluster.peers[0];
+        peer.file_system.set_capacity(is_full.then(|| peer.file_system.get_used_bytes()));
+        let has_noticed = async || peer.node.can_save_spool_position() != is_full;
+        wait_until("the store has noticed its disk's capacity", has_noticed).await;
+    }
+}
+
+#[tokio::test]
+async fn replay_undoes_no_purged_delete_after_a_restore_from_the_time_of_a_full_store() {
+    let fixture = Fixture::start().await;
+    fixture.set_store_full(true).await;
+    let update = format!("{UPDATE}&{LOGIN}&dateutc=2027-01-07+15:00:00&UV=1");
+    let is_acknowledged = async || send_request(&fixture.console, &update, "").await.status == 200;
+    wait_until("the upload succeeds", is_acknowledged).await;
+    fixture.set_store_full(false).await;
+    assert_restored_upload_stays_deleted(&fixture, wait_for_purge).await;
+}
+
+#[tokio::test]
+async fn spooled_upload_is_not_written_while_the_store_cannot_count_its_attempt() {
+    let fixture = Fixture::start().await;
+    fixture.set_store_full(true).await;
+    let path = fixture.directory.path().join("spool-2");
+    std::fs::write(&path, format_spool(&fixture, &[("8812", 0, 1)])).unwrap();
+    let console = start_listener(&fixture.cluster, &fixture.directory, 2).await;
+    // This upload waits for the spooled one, which has its time.
+    let update = format!("{UPDATE}&{LOGIN}&dateutc=2020-01-01+00:00:00&UV=2");
+    assert_eq!(send_request(&console, &update, "").await.status, 503);
+    fixture.set_store_full(false).await;
+    wait_until("the spool is empty", async || count_spooled_uploads(&path).unwrap() == 0).await;
+    assert_eq!(fixture.list_records().await.len(), 2);
 }
 
 #[tokio::test]
