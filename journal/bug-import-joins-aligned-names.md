@@ -15,3 +15,9 @@
 
 An independent tester (a model) found that `wind rain` was joined again if the last column was blank and no row had two consecutive spaces. Such rows counted as unaligned. The header's padding now
 counts too, unless a name has more values below it than there are rows. The case is in `aligned_words_that_no_value_spans_may_be_one_name_or_two`.
+
+## A value that overflows
+
+A reviewer (a model) noted that `1013.25` in a column of four characters lies below `wind rain` too. Such a value starts with its column. It now shows one name only if no other value under one of the words has another
+alignment, if the next value of its row has not moved by its excess, and if it does not end early in a table whose other numbers are aligned on the right (`value_that_overflows_its_column_beside_a_blank_one_joins_no_names`).
+Without any of these, the file has the positions of `Wind Dir` above `270.25`. Refusing it would refuse every left-aligned table with such a name, so that case is an expected failure.

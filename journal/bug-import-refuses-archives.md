@@ -32,3 +32,8 @@ of minutes was joined likewise. Both now refuse the file, also in a single colum
 so the check for an unused part missed them. They are listed now.
 
 **Test.** `fraction_of_a_date_and_unused_part_of_a_time_are_refused`.
+
+## Weeks that only the title names
+
+A title, a comment or a field's name that names weeks or quarters now has the same effect as the header of the time, unless one names months (`title_comment_or_field_that_names_weeks_rules_out_months`).
+Refusing all other files within one year was rejected: a year of monthly summaries under `DATE` is an ordinary download. That case is an expected failure.

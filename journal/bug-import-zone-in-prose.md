@@ -24,3 +24,9 @@ EddyPro's units such as `[W+1m-2]`, whose readings were stored without units. Sq
 
 **Tests.** `zone_in_prose_or_an_unnamed_cell_must_agree_with_the_flag`, `possible_day_beside_year_and_month_requires_the_flag` and the
 two after it, in `crates/dorado-tables/tests/files/sources.rs`.
+
+## Places
+
+Most unlisted names are a place beside a word for time: `Sydney time`, `hora de Chile`, `Türkiye saatine göre`. Such a pair is now a statement. The place is a city of the time zone database, or one of about 60 countries,
+matched by its stem so that inflections fit. A line that names a zone in another way is read as before. Any capitalized word would have refused `Start Time`, and a place alone every title.
+A name without a listed place or word is still ignored, so the expected failure now has one in Swahili. `zone_that_is_named_by_its_place_must_agree_with_the_flag` has its former line.

@@ -35,6 +35,7 @@ mod time_forms;
 mod time_reader;
 mod values;
 mod zone_columns;
+mod zone_places;
 mod zone_prose;
 
 use std::{

@@ -18,6 +18,19 @@ const PLAUSIBLE_YEARS: RangeInclusive<i16> = 1600..=2200;
 /// The words of a header that name another division of the year.
 const OTHER_PERIOD_WORDS: &str = "w ww www wk cw kw week weeks weekly isoweek yearweek yyyyww woche \
     kalenderwoche semaine semana q qq qtr quarter yyyyq quartal trimestre season pentad dekad doy ddd";
+/// The words of a title, a comment or a field's name that show such a period, unless another names months.
+const OTHER_PERIOD_TITLE_WORDS: &str = "week weeks weekly isoweek woche wochen wochenwerte wöchentlich \
+    wöchentliche kalenderwoche semaine semaines hebdomadaire hebdomadaires semana semanas semanal semanales \
+    settimana settimanale settimanali weken wekelijks vecka uke uge quarterly quartal trimestre pentad dekad";
+const MONTH_WORDS: &str = "month months monthly monat monate monatswerte monatlich monatliche mois mensuel \
+    mensuelles mes meses mensual mensuales mese mensile mensili maand månad måned";
+
+fn has_word<'a>(mut texts: impl Iterator<Item = &'a String>, words: &str) -> bool {
+    texts.any(|text| {
+        (text.to_lowercase().split(|c: char| !c.is_alphabetic()))
+            .any(|word| words.split(' ').any(|other| other == word))
+    })
+}
 
 /// Returns the pattern of `text` and its first day, if it is a month with a year of four digits.
 pub fn parse_month(text: &str) -> Option<(&'static str, Date)> {
@@ -81,12 +94,18 @@ impl MonthTimes {
     }
 
     /// Returns the pattern of the times, if they are months and cannot be weeks, quarters, seasons or decimal
-    /// numbers.
-    pub fn infer_pattern(&self, time_headers: &[String]) -> Option<&'static str> {
+    /// numbers. `descriptions` are the file's titles, comments and names of fields.
+    pub fn infer_pattern<'a>(
+        &self,
+        time_headers: &[String],
+        descriptions: impl Iterator<Item = &'a String> + Clone,
+    ) -> Option<&'static str> {
         let (pattern, _) = self.first_month.filter(|_| !self.has_other_time)?;
-        let header = time_headers.join(" ").to_lowercase();
-        let names_other_period = (header.split(|c: char| !c.is_alphabetic()))
-            .any(|word| OTHER_PERIOD_WORDS.split(' ').any(|other| other == word));
+        let names_months = has_word(time_headers.iter(), MONTH_WORDS)
+            || has_word(time_headers.iter(), "mm")
+            || has_word(descriptions.clone(), MONTH_WORDS);
+        let names_other_period = has_word(time_headers.iter(), OTHER_PERIOD_WORDS)
+            || !names_months && has_word(descriptions, OTHER_PERIOD_TITLE_WORDS);
         let may_be_quarters =
             !self.has_late_month && (self.has_several_years || !self.has_leading_zero);
         let is_ambiguous = names_other_period

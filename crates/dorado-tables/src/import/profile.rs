@@ -30,6 +30,7 @@ pub struct FileProfile {
     /// The cells of the first comments and notes below the header.
     pub comments: Vec<Vec<String>>,
     pub time_headers: Vec<String>,
+    pub field_headers: Vec<String>,
     /// By index in [`DATE_ORDERS`], true if a date is invalid in that order and valid in another.
     pub excludes_date_order: [bool; 3],
     pub day_columns: DayColumns,
@@ -53,7 +54,12 @@ pub fn profile_file(
     let (layout, profile) = Default::default();
     let mut profiler = Profiler { options, is_export, layout, profile, last_marks: Vec::new() };
     read_rows(path, options, Default::default(), &mut profiler)?;
-    Ok(FileProfile { time_headers: profiler.layout.time_headers, ..profiler.profile })
+    let field_headers = profiler.layout.fields.into_iter().map(|field| field.header).collect();
+    Ok(FileProfile {
+        time_headers: profiler.layout.time_headers,
+        field_headers,
+        ..profiler.profile
+    })
 }
 
 struct Profiler<'a> {

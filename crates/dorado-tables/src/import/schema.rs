@@ -42,7 +42,9 @@ pub fn infer_schema(profile: &FileProfile, options: &ImportOptions) -> ImportSch
         confirms_decimal_mark: decimal_mark
             .is_some_and(|mark| profile.column_marks.contains(&(index, mark))),
     };
-    let month_pattern = (profile.months.infer_pattern(&profile.time_headers))
+    let descriptions =
+        profile.preamble.iter().chain(&profile.comments).flatten().chain(&profile.field_headers);
+    let month_pattern = (profile.months.infer_pattern(&profile.time_headers, descriptions))
         .filter(|_| options.time.format == TimeFormat::Automatic);
     ImportSchema {
         month_pattern,

@@ -2,7 +2,7 @@
 
 use dorado_readings::time::{ZoneLabel, parse_time_zone};
 
-use super::layout::is_meridiem;
+use super::{layout::is_meridiem, zone_places::find_zone_of_place};
 
 /// The zone of a line that names standard time, and no offset.
 pub const STANDARD_TIME: &str = "standard time";
@@ -76,11 +76,28 @@ pub fn list_named_zones(cells: &[String]) -> Vec<String> {
         Vec::from_iter(cells.iter().flat_map(|cell| cell.split([',', ';'])).flat_map(split_words));
     let indices = (0..words.len()).filter(|index| !describes_other_time(&words, *index));
     let mut zones = Vec::from_iter(indices.flat_map(|index| parse_zones(&words, index)));
+    if zones.is_empty() {
+        zones.extend(list_zones_of_places(&words));
+    }
     if zones.iter().any(|zone| zone != STANDARD_TIME) {
         zones.retain(|zone| zone != STANDARD_TIME);
     }
     zones.dedup();
     zones
+}
+
+/// A place and its word for time are in one cell, unlike the names in `site,Berlin,time`.
+fn list_zones_of_places(words: &[Word]) -> Vec<String> {
+    let list_zones = |cell: &[Word]| {
+        let texts = Vec::from_iter(cell.iter().map(|word| word.text));
+        // In `at 09:00 Sydney time`, the time of day precedes the place.
+        let applies = |index: &usize| {
+            !(index.saturating_sub(2)..=*index).any(|index| describes_other_time(cell, index))
+        };
+        let indices = (0..cell.len()).filter(applies);
+        Vec::from_iter(indices.filter_map(|index| find_zone_of_place(&texts, index)))
+    };
+    words.chunk_by(|_, next| !next.starts_cell).flat_map(list_zones).collect()
 }
 
 fn split_words(cell: &str) -> impl Iterator<Item = Word<'_>> {

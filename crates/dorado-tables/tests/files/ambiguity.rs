@@ -679,9 +679,40 @@ fn aligned_words_that_no_value_spans_may_be_one_name_or_two() {
 }
 
 #[test]
+fn value_that_overflows_its_column_beside_a_blank_one_joins_no_names() {
+    for (header, rows) in [
+        // The other values have another alignment.
+        ("wind rain", &["1013.25", " 1.5"][..]),
+        ("wind rain", &["1013.25", "     0.4"]),
+        // The rest of the row has moved.
+        ("wind rain  humidity", &["1013.2       81"]),
+        // The other columns are aligned on the right.
+        ("  temp  wind rain", &["   1.5  1013.2"]),
+    ] {
+        let rows =
+            rows.iter().enumerate().map(|(hour, row)| format!("2026-01-13 0{hour}:00  {row}\n"));
+        let contents = format!("time              {header}\n{}", String::from_iter(rows));
+        assert_refused(&contents, &create_options(), "may be one name or several");
+    }
+}
+
+/// `Wind Dir` above `270.25` has the same positions.
+#[test]
+#[should_panic(expected = "two names are joined")]
+fn overflow_in_the_last_value_of_a_left_aligned_table_joins_no_names() {
+    let contents = "time              wind rain\n2026-01-13 11:00  1013.2\n";
+    assert!(import_bytes(contents, &create_options()).is_err(), "two names are joined");
+}
+
+#[test]
 fn aligned_words_above_one_value_or_with_a_unit_are_one_name() {
     let contents = "time              Wind Dir  Temp °C  Soil 2\n2026-01-13 11:00     270.5        4       5\n";
     assert_eq!(import_fields(contents, &create_options()), ["Soil 2:5,Temp[°C]:4,Wind Dir:270.5"]);
+    let contents = "time              Wind Dir  Temp\n2026-01-13 11:00  270.25    4\n2026-01-13 12:00  5         4\n";
+    assert_eq!(
+        import_fields(contents, &create_options()),
+        ["Temp:4,Wind Dir:270.25", "Temp:4,Wind Dir:5"]
+    );
 }
 
 #[test]

@@ -55,6 +55,28 @@ fn month_is_no_time_beside_dates_or_if_it_may_be_a_season_or_have_a_day() {
 }
 
 #[test]
+fn title_comment_or_field_that_names_weeks_rules_out_months() {
+    let import_file =
+        |lines| import_bytes(format!("{lines}\n2025-01,1.5\n2025-07,2.5\n"), &create_options());
+    for lines in ["Weekly means\ndate,t", "date,t\n# Wochenwerte", "date,rain_week"] {
+        assert!(!format!("{:?}", import_file(lines)).contains("8812/"), "{lines}");
+    }
+    for lines in
+        ["Monthly means of weekly samples\ndate,t", "date (YYYY-MM),rain_week", "date,power (kW)"]
+    {
+        assert!(import_file(lines).unwrap()[1].starts_with("8812/2025-07-01"), "{lines}");
+    }
+}
+
+/// ISO 8601 writes months in this way, and weeks as `2025-W01`.
+#[test]
+#[should_panic(expected = "weeks are stored as months")]
+fn first_twelve_weeks_of_a_year_are_no_months_although_no_word_names_them() {
+    let result = import_bytes("date,t\n2025-01,1\n2025-07,2\n", &create_options());
+    assert!(!format!("{result:?}").contains("8812/"), "weeks are stored as months");
+}
+
+#[test]
 fn weeks_quarters_seasons_and_decimal_numbers_are_no_months() {
     for (header, times) in [
         ("date", "2025-11 2025-12 2025-13"),

@@ -79,6 +79,10 @@ fn rows_around_the_header_give_names_and_units() {
     ] {
         assert_eq!(import_fields(contents, &create_options()), [expected], "{contents}");
     }
+    // Both values lie below the first name.
+    let contents = "Date        Air Temp (°C)  Wind Dir\n2027-01-10  1.5 NW\n";
+    let error = import_bytes(contents, &create_options()).unwrap_err();
+    assert!(error.contains("may be one name or several"), "{error}");
 }
 
 #[test]

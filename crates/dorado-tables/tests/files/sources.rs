@@ -246,11 +246,30 @@ fn zone_in_prose_or_an_unnamed_cell_must_agree_with_the_flag() {
     }
 }
 
+#[test]
+fn zone_that_is_named_by_its_place_must_agree_with_the_flag() {
+    for (line, zone) in [
+        ("Saatler Türkiye saatine göredir", "+03:00"),
+        ("Saat dilimi: Türkiye", "+03:00"),
+        ("All readings in Sydney time", "+10:00"),
+        ("New York local time", "-04:00"),
+        ("Time zone: Tokyo", "+09:00"),
+        ("Datos en hora de Chile", "-04:00"),
+        ("Ajat ovat Suomen aikaa", "+03:00"),
+        ("За київським часом", "+03:00"),
+    ] {
+        let contents = format!("# {line}\ntime,t\n2026-07-15 12:00,1\n");
+        let error = import_bytes(&contents, &create_station_options("Europe/Berlin")).unwrap_err();
+        assert!(error.contains("but --time-zone has another offset"), "{line}: {error}");
+        assert!(import_bytes(&contents, &create_station_options(zone)).is_ok(), "{line}");
+    }
+}
+
 /// A known issue: no list has every name of every zone.
 #[test]
 #[should_panic(expected = "the zone in the comment is ignored")]
 fn zone_with_an_unlisted_name_must_agree_with_the_flag() {
-    let contents = "# Saatler Türkiye saatine göredir\ntime,t\n2026-07-15 12:00,1\n";
+    let contents = "# Saa za Afrika Mashariki\ntime,t\n2026-07-15 12:00,1\n";
     let result = import_bytes(contents, &create_station_options("Europe/Berlin"));
     assert!(result.is_err(), "the zone in the comment is ignored");
 }
@@ -269,6 +288,11 @@ fn prose_that_agrees_or_states_no_zone_is_accepted() {
         "# Messfeld der TU Berlin",
         "# Mitteleuropäische Zeit",
         "# Wind in m/s",
+        "# Sydney time series",
+        "# Logger from Tokyo, time in 24 h",
+        "# Downloaded at 09:00 Sydney time",
+        "# Converted from Tokyo time",
+        "# Ora italiana",
     ] {
         let contents = format!("{line}\ntime,t\n2026-07-15 12:00,1\n");
         let options = create_station_options("Europe/Berlin");
