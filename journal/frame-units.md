@@ -55,3 +55,13 @@ pandas aligns on labels silently, and relabelling a scaled frame broke its align
 | Plain frames with labels | Chosen. `frame["t"]` is a `KeyError`, so a program names the unit of each column that it uses. |
 | Keep `attrs["units"]["t"]` | Not kept. It is stale after a conversion, whereas the entry of a label can never be wrong. |
 | Name every column without a unit `t[?]` | Not built. It would also break `frame["UV"]` and `frame["reading_count"]`. Only a column beside a labelled one of its field is marked. |
+
+## Joined frames of separate calls
+
+`pd.concat` keeps every label. So a bare name that selects a column of a plain frame also selects it after a join, and the only fix is to mark that column in every frame.
+
+| Option | Verdict |
+| --- | --- |
+| Mark every number without a unit | It would close the bug, but `frame["temperature"]` would raise for every file that was imported without units. |
+| Mark the names of known quantities | Those are the same programs. |
+| Mark them in a question with `units` | Chosen. That caller asks for comparable columns, and the peer has given fields of different names one name. The bug stays open for other frames. |

@@ -143,6 +143,16 @@ def test_column_without_a_unit_does_not_pass_for_the_whole_field(client):
         daily.pivot(index="time", columns="station", values="temperature_mean")
 
 
+@pytest.mark.parametrize("question", [{}, {"aggregate": "mean", "every": "day"}])
+def test_unconverted_quantity_does_not_pass_for_the_whole_field_of_joined_frames(client, question):
+    put_reading(client, "unconverted", {"humidity": 20, "temp2": 41, "UV": 1})
+    put_reading(client, "converted", {"humidity[%]": 97, "temp2f[degF]": 41})
+    stations = ["unconverted", "converted"]
+    joined = pd.concat(client.readings(name, units="metric", **question) for name in stations)
+    assert set(joined) == set(client.readings(stations, units="metric", **question))
+    assert sum(name.endswith("[?]") for name in joined) == 2
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_column_without_a_unit_does_not_pass_for_the_whole_field_of_joined_frames(client):
     put_reading(client, "joined-archive", {"humidity": 20})

@@ -136,7 +136,9 @@ class Client:
             IncompleteReadingsError: If some readings could not be read.
         """
         request = create_request(self._transport, station, question)
-        return TableReader(request, convert_to_frame).read_table()
+        has_common_names = question.get("units") is not None
+        reader = TableReader(request, lambda table: convert_to_frame(table, has_common_names))
+        return reader.read_table()
 
     def readings_arrow(self, station: Stations = None, **question: Unpack[Question]) -> pa.Table:
         """Returns :meth:`readings` as an Arrow table."""

@@ -1,6 +1,7 @@
 """Joins the blocks of a scan of readings into one table."""
 
 import json
+import re
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from datetime import datetime
@@ -23,6 +24,12 @@ TableType = TypeVar("TableType")
 # The schema metadata from which pandas restores `DataFrame.attrs`, also in a Parquet file.
 _ATTRIBUTES_KEY = b"PANDAS_ATTRS"
 _MAX_COLUMN_COUNT = 8192
+# The common names that have a unit, with a sensor's number or a statistic other than a count.
+_QUANTITY_PATTERN = re.compile(
+    r"((indoor_|soil_)?(temperature|humidity)|dew_point|wind_chill|heat_index|solar_radiation"
+    r"|(sea_level|station)_pressure|(daily_)?wind_(speed|gust|direction|gust_direction)|rain_rate"
+    r"|(hourly|daily|weekly|monthly|yearly|event|total)_rain)(_\d+)?(_(min|max|mean))?"
+)
 # The types of a field's values, and the prefix that the column of each has unless it is the first.
 _FIELD_TYPES: list[tuple[pa.DataType, str]] = [
     (pa.float64(), ""),
@@ -111,13 +118,16 @@ def _add_losses(
     return table.replace_schema_metadata({_ATTRIBUTES_KEY: json.dumps(attributes)})
 
 
-def convert_to_frame(table: pa.Table) -> "pd.DataFrame":
-    """Names ``t`` ``t[?]`` if there is also a ``t[degC]``, so that it cannot pass for all of ``t``."""
+def convert_to_frame(table: pa.Table, has_common_names: bool = False) -> "pd.DataFrame":
+    """Names ``t`` ``t[?]`` if there is also a ``t[degC]``, so that it cannot pass for all of ``t``.
+
+    With ``has_common_names`` a quantity is always marked, because it may be joined with converted ones.
+    """
     attributes = json.loads((table.schema.metadata or {})[_ATTRIBUTES_KEY])
     names_with_unit = set(map(remove_unit, attributes["units"])) - attributes["units"].keys()
     names = table.column_names
     for index, name in enumerate(table.column_names):
-        if name in names_with_unit:
+        if name in names_with_unit or (has_common_names and _QUANTITY_PATTERN.fullmatch(name)):
             candidates = (format_label(name, "?" * length) for length in count(1))
             names[index] = next(label for label in candidates if label not in names)
             labels = attributes.setdefault("labels", {})
