@@ -21,10 +21,13 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::{Parser, Subcommand};
 use dorado_net::code::redact_codes;
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Runtime};
 
 /// Threads for disk writes and syncs. Few, so that 1,000 peers fit on one machine.
 const MAX_BLOCKING_THREAD_COUNT: usize = 4;
+/// They never end, because a limit on tasks or memory may let no other start.
+const BLOCKING_THREAD_IDLE_TIMEOUT: std::time::Duration =
+    std::time::Duration::from_secs(u32::MAX as u64);
 
 /// A peer-to-peer, order-preserving, erasure-coded key-value store.
 #[derive(Parser)]
@@ -95,18 +98,11 @@ fn run_on_runtime(command: Command) -> anyhow::Result<ExitCode> {
     if matches!(command, Command::Node(_)) {
         process::configure_allocator(worker_count + 1);
     }
-    // The multi-threaded scheduler runs a woken task next, so each message would get its own
-    // socket write. This one runs tasks in order, and a connection writes all that they queued.
-    let mut builder = match worker_count {
-        1 => Builder::new_current_thread(),
-        _ => Builder::new_multi_thread(),
-    };
-    let runtime = builder
-        .worker_threads(worker_count)
-        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
-        .enable_all()
-        .build()
-        .context("cannot start the runtime")?;
+    let runtime = create_runtime(worker_count).context("cannot start the runtime")?;
+    if matches!(command, Command::Node(_)) {
+        // Tokio panics if a blocking job finds no thread and none can start. This one serves them all then.
+        runtime.spawn_blocking(|| {});
+    }
     #[cfg(target_env = "gnu")]
     if matches!(command, Command::Node(_)) {
         runtime.spawn(process::trim_heaps_periodically());
@@ -115,6 +111,21 @@ fn run_on_runtime(command: Command) -> anyhow::Result<ExitCode> {
     // Dropping the runtime would wait for blocking jobs, and so for a stalled disk.
     std::mem::forget(runtime);
     result
+}
+
+fn create_runtime(worker_count: usize) -> std::io::Result<Runtime> {
+    // The multi-threaded scheduler runs a woken task next, so each message would get its own
+    // socket write. This one runs tasks in order, and a connection writes all that they queued.
+    let mut builder = match worker_count {
+        1 => Builder::new_current_thread(),
+        _ => Builder::new_multi_thread(),
+    };
+    builder
+        .worker_threads(worker_count)
+        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+        .thread_keep_alive(BLOCKING_THREAD_IDLE_TIMEOUT)
+        .enable_all()
+        .build()
 }
 
 async fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -136,4 +147,20 @@ async fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 /// Returns an error that ends the process with the exit code for usage errors.
 fn create_usage_error(message: impl std::fmt::Display) -> anyhow::Error {
     clap::Error::raw(clap::error::ErrorKind::ValueValidation, format!("{message}\n")).into()
+}
+
+#[cfg(test)]
+mod runtime_tests {
+    use std::{thread, time::Duration};
+
+    #[test]
+    fn blocking_job_needs_no_new_thread_after_an_idle_period() {
+        let runtime = super::create_runtime(1).unwrap();
+        let run_job =
+            || runtime.block_on(runtime.spawn_blocking(|| thread::current().id())).unwrap();
+        let first_thread_id = run_job();
+        // By default, Tokio ends a thread that is idle for 10 s.
+        thread::sleep(Duration::from_secs(11));
+        assert_eq!(run_job(), first_thread_id);
+    }
 }
