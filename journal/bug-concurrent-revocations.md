@@ -10,7 +10,7 @@
 
 **Failed attempt.** They were at first sent only if the peer had fewer revocations than the ledger. A second tester (a model) revoked credentials from a copy of the directory, which hid the difference, and lost a range in 3 of 5 runs with 100 peers.
 
-**Limit.** Copies of a network directory share no lock. A holder that another copy revokes during the check counts against the loss budget, as one that fails at that time does.
+**Limit.** Copies of a network directory share no lock. A holder that another copy revokes during the check counts against the loss budget, as one that fails at that time does. `concurrent_revocation_checks_keep_twelve_holders` is expected to fail.
 
 **Cost.** Two more requests for each revoked peer or invitation in the ledger, and concurrent commands wait for each other.
 

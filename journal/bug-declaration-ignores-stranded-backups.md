@@ -14,3 +14,7 @@ entries, unless it has stopped.
 
 **Tests.** `stranded_entries::backup_is_accepted_although_its_range_has_split_and_moved` and
 `remainder_of_a_partly_declared_range_is_accepted_with_its_keys` first check both kinds of proposal.
+
+**What remains.** The undeclared part does not recover by itself: `remainder_of_a_partly_declared_range_recovers_by_itself` is expected to fail. Its holders keep
+their votes, so they could decide a split of the old descriptor at the bounds of the declaration. That was examined on paper, and not built. Narrowed regions
+would have to answer surveys and vote again, which the model check rules out today, and a remainder need not be one rectangle.

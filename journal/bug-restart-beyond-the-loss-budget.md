@@ -46,6 +46,7 @@ A holder now counts only for the stand-ins that no longer miss it.
 ## Cost
 
 See the table. Among 14 peers, a restart of 9 needs 12 that answer, or `accept-restore`. So does one of 4 while 5 are absent. With 3 absent, writes were refused before too.
+Erased peers [no longer count as missing](bug-erased-peers-block-restart.md), and two [other quorums](bug-snapshots-learn-undecided-split.md) now have the same discount.
 
 Several scenarios restarted 9 to 11 holders of a small network, and expected them to serve. That now equals the stale case. They keep their faults and assertions, but their absent holders first answer as
 witnesses (`answer_only_as_witnesses`), as other peers would in a large network. `new_holders_that_restart_before_their_sync_enter_again` also loses its disks after the restart instead of before it, because the first order now needs an operator.

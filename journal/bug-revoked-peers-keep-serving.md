@@ -21,7 +21,8 @@ is about to be revoked cannot stop others for good.
 ## What was considered, and what remains
 
 Sending the signed revocation would reach only connected peers, which would then refuse each other instead of spreading
-it. A revoked peer still serves until its first refused call.
+it. A revoked peer still serves until its first refused call, because no message has told it.
+`revoked_peer_serves_nothing_before_its_first_refused_call` is expected to fail.
 
 ## Cost
 

@@ -17,7 +17,9 @@ again. Flagged holders fill up quorums, so even one flagged copy in each pair ca
 The witnesses alone took up to 25 s, because a copy shows no position before its first Sync. So a flagged process also exits
 once a live ring record with its id and another address has outranked its own 4 times.
 
-**What remains.** Until one process has exited, both vote. A partition within those seconds can still fork a range.
+**What remains.** Until one process has exited, both vote. A partition within those seconds can still fork a range: with 7 running holders and 2 flagged copies on each side,
+`four_copied_directories_on_both_sides_of_a_partition_do_not_fork_a_range` is expected to fail. Each side equals a range with 5 lost and 2 restored holders. Only
+[a majority of running holders](bug-restart-beyond-the-loss-budget.md#options) would refuse it, and would make that range wait for an operator.
  A clone of a whole machine has the same path and device number. If it starts beyond a partition, its side
 sees exactly a restart of that peer, which must recover. So does the original's side. Two quorums of 9 among 14 share only 4
 holders, so 4 clones give each side one. A larger quorum only raises that number: with 14 clones, each side is exactly a network after

@@ -5,11 +5,13 @@
 //! quorum. A few may be lost, so their wait has a timeout. More may be running beyond a partition with
 //! later writes, so the disk then counts as restored until enough of them answer. A disk that is confirmed
 //! without more than 2 of them [lacks witnesses](RollbackDetector::lacks_witnesses) until its ranges are synced.
+//! An erased witness can reveal nothing, so a new peer at its address answers as its substitute.
 
 use std::time::Duration;
 
 use crate::{
     Contact, PeerId,
+    routing_table::RoutingTable,
     timing::Timing,
     witness_set::{MAX_MISSING_WITNESS_COUNT, WitnessSet},
 };
@@ -106,6 +108,33 @@ impl<Position: Copy + Default + Ord> RollbackDetector<Position> {
         }
     }
 
+    /// Returns the missing witnesses whose address another peer of `table` has, each with that peer.
+    ///
+    /// Substitutes end only the lack of 3 to 5 witnesses. A witness that has merely moved has a failure
+    /// timeout in which to answer from its new address.
+    pub fn list_substitute_candidates(
+        &self,
+        table: &RoutingTable,
+        timing: &Timing,
+        now: Duration,
+    ) -> Vec<(PeerId, Contact)> {
+        let is_due = self.lacks_witnesses()
+            && self.witnesses.list_awaited().count() <= MAX_MISSING_WITNESS_COUNT
+            && self.progress_time.is_some_and(|time| now >= time + timing.failure_timeout);
+        if is_due { self.witnesses.list_address_successors(table) } else { Vec::new() }
+    }
+
+    /// Records that `substitute` is a new peer at the address of the witness `peer_id`. Returns true if the
+    /// witnesses to save have changed.
+    pub fn handle_substitute(
+        &mut self,
+        peer_id: PeerId,
+        substitute: Contact,
+        now: Duration,
+    ) -> bool {
+        self.witnesses.replace_awaited(peer_id, substitute, now)
+    }
+
     /// Records that a call from [`Self::poll_calls`] has ended, with or without an answer.
     pub fn handle_call_end(&mut self, peer_id: PeerId, now: Duration) {
         if let Some(witness) = self.witnesses.find_witness(peer_id) {
@@ -185,6 +214,7 @@ impl<Position: Copy + Default + Ord> RollbackDetector<Position> {
 #[cfg(test)]
 mod tests {
     use super::{DiskState::*, *};
+    use crate::routing_table::PeerRecord;
 
     fn create_detector(answer_count: u8, is_current: bool) -> RollbackDetector<u64> {
         let create_contact =
@@ -225,6 +255,51 @@ mod tests {
             assert_eq!(detector.lacks_witnesses(), needs_witnesses);
             detector.handle_answer(PeerId([13; 16]), (1, 1), false, Duration::ZERO);
             assert!(!detector.lacks_witnesses());
+        }
+    }
+
+    /// Returns the candidates of a detector with `answer_count` answers, whose table has the `peers`, each
+    /// as its id and port. The port of each witness is its id, except for `shared_port_id`, which has 15.
+    fn list_candidates(answer_count: u8, shared_port_id: u8, peers: &[(u8, u16)]) -> Vec<[u8; 2]> {
+        let create_record = |&(id, port): &(u8, u16)| PeerRecord {
+            contact: Contact { id: PeerId([id; 16]), address: ([10, 0, 0, 1], port).into() },
+            position: Default::default(),
+            zone: String::new(),
+            source_ip: Default::default(),
+            capacity_bytes: None,
+            uplink_bytes_per_second: None,
+            version: 1,
+            is_dead: false,
+        };
+        let get_port = |id| if id == shared_port_id { 15 } else { u16::from(id) };
+        let contacts = Vec::from_iter((0..16).map(|id| create_record(&(id, get_port(id))).contact));
+        let mut detector = RollbackDetector::new(&contacts, Duration::ZERO);
+        for contact in &contacts[..answer_count.into()] {
+            detector.handle_answer(contact.id, (1, 1), false, Duration::ZERO);
+        }
+        let mut table = RoutingTable::new(create_record(&(99, 99)), 64);
+        table.merge_records(&Vec::from_iter(peers.iter().map(create_record)));
+        let timing = Timing::new(Duration::from_secs(3));
+        assert_eq!(detector.list_substitute_candidates(&table, &timing, Duration::ZERO), []);
+        let candidates =
+            detector.list_substitute_candidates(&table, &timing, timing.failure_timeout);
+        candidates.iter().map(|(witness, candidate)| [witness.0[0], candidate.id.0[0]]).collect()
+    }
+
+    #[test]
+    fn only_the_sole_peer_at_the_address_of_one_of_three_to_five_witnesses_is_a_candidate() {
+        for answer_count in 10..=14 {
+            let candidates = list_candidates(answer_count, 15, &[(20, 15), (21, 21)]);
+            let is_expected = (11..=13).contains(&answer_count);
+            assert_eq!(candidates, Vec::from_iter(is_expected.then_some([15, 20])));
+        }
+        for (description, shared_port_id, peers) in [
+            ("a relay of two witnesses", 14, &[(20, 15)][..]),
+            ("a relay with another client", 15, &[(20, 15), (21, 15)]),
+            ("another witness has taken the address", 15, &[(3, 15)]),
+            ("the witness has moved", 15, &[(20, 15), (15, 30)]),
+        ] {
+            assert!(list_candidates(13, shared_port_id, peers).is_empty(), "{description}");
         }
     }
 

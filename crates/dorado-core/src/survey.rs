@@ -57,15 +57,23 @@ pub fn discount_reports<'a>(
     let answers = descriptor.slots.iter().zip(reports);
     let answers = answers.filter_map(|(slot, report)| Some((slot, report?)));
     answers.clone().map(move |(slot, report)| {
-        let role = report.missing_witnesses.as_ref().map_or(report.role, |missing| {
-            // A holder that has just returned may still reveal this one as old.
-            let is_missing = |slot: &Slot| missing.iter().any(|x| x.id == slot.contact.id);
-            discount_role(
-                report.role,
-                answers.clone().filter(|(slot, _)| !is_missing(slot)).count(),
-            )
-        });
-        (slot, report, role)
+        let answered_slots = answers.clone().map(|(slot, _)| slot);
+        let missing_witnesses = report.missing_witnesses.as_deref();
+        (slot, report, discount_holder(report.role, missing_witnesses, answered_slots))
+    })
+}
+
+/// Returns the [discounted](discount_role) `role` of a holder with these `missing_witnesses`, if the holders of
+/// `answered_slots` have answered.
+pub fn discount_holder<'a>(
+    role: Role,
+    missing_witnesses: Option<&[Contact]>,
+    answered_slots: impl Iterator<Item = &'a Slot>,
+) -> Role {
+    missing_witnesses.map_or(role, |missing| {
+        // A holder that has just returned may still reveal this one as old.
+        let is_missing = |slot: &Slot| missing.iter().any(|x| x.id == slot.contact.id);
+        discount_role(role, answered_slots.filter(|slot| !is_missing(slot)).count())
     })
 }
 
@@ -155,6 +163,12 @@ impl Reports {
     pub fn count_discounted_voters(&self, descriptor: &Descriptor) -> usize {
         let holders = discount_reports(descriptor, self.0.iter().map(Option::as_ref));
         QuorumRule::DEFAULT.count_members(holders.map(|(_, _, role)| role))
+    }
+
+    /// Returns the number of holders that are synced, or stand in with their [discounted](discount_role) role.
+    pub fn count_intact_holders(&self, descriptor: &Descriptor) -> usize {
+        let holders = discount_reports(descriptor, self.0.iter().map(Option::as_ref));
+        holders.filter(|(_, _, role)| *role >= Role::StandIn).count()
     }
 
     /// Returns the highest entry count, value bytes and key bytes that any holder has.

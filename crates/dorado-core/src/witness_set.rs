@@ -8,6 +8,7 @@ use std::{cmp::Reverse, time::Duration};
 use crate::{
     Contact, PeerId,
     quorum::{PAXOS_QUORUM, SLOT_COUNT},
+    routing_table::RoutingTable,
     timing::Timing,
 };
 
@@ -62,6 +63,35 @@ impl<Position: Default> WitnessSet<Position> {
 
     pub(crate) fn find_witness(&mut self, peer_id: PeerId) -> Option<&mut Witness<Position>> {
         self.members.iter_mut().find(|witness| witness.contact.id == peer_id)
+    }
+
+    /// Awaits `substitute` instead of the awaited witness `peer_id`. Returns false if there is no such
+    /// witness, or if `substitute` is a witness already.
+    pub(crate) fn replace_awaited(
+        &mut self,
+        peer_id: PeerId,
+        substitute: Contact,
+        now: Duration,
+    ) -> bool {
+        let is_member = self.find_witness(substitute.id).is_some();
+        let witness = self.find_witness(peer_id).filter(|witness| witness.is_awaited && !is_member);
+        witness.map(|witness| *witness = Witness::new(substitute, true, now)).is_some()
+    }
+
+    /// Returns each awaited witness whose address belongs to one peer of `table`, and that peer. An address
+    /// that is shared, as that of a relay is, shows nothing about the witness.
+    pub(crate) fn list_address_successors(&self, table: &RoutingTable) -> Vec<(PeerId, Contact)> {
+        let locate = |contact: Contact| table.get_record(contact.id).map_or(contact, |x| x.contact);
+        let live_records = || table.list_others().filter(|record| !record.is_dead);
+        let find_successor = |witness: Contact| {
+            let others = self.list_contacts().map(locate).chain([table.get_own_record().contact]);
+            let is_other =
+                |peer: &Contact| peer.address == witness.address && peer.id != witness.id;
+            let mut peers = live_records().map(|record| record.contact).filter(is_other);
+            let successor = peers.next().filter(|_| peers.next().is_none())?;
+            (others.filter(is_other).count() == 0).then_some((witness.id, successor))
+        };
+        self.list_awaited().map(locate).filter_map(find_successor).collect()
     }
 
     /// Returns every witness.

@@ -22,14 +22,14 @@ use dorado_core::{
 };
 use dorado_net::Subject;
 use dorado_node::messages::{
-    ArchivePage, ArchiveRows, CheckIntactEntries, CheckOffer, CheckPeers, ConfirmCaching,
-    DeliverCall, DiscardArchivedRows, DiscardFragments, FetchBlock, FetchCachedFragments,
-    FetchInterval, FetchSegments, FindArchives, FindPublicKey, FindUnlistedReplicas, ForwardCall,
-    InspectEntries, ListAbsentAddresses, ListAbsentWitnesses, ListFormerHolders, ListFragments,
-    ListHeldIntervals, ListPageEnds, MeasureSync, OfferGeneration, PeerRequest, PrepareKeys,
-    ProbeTraffic, QuotaAccount, ReadArchives, ReadCutoffs, ReadVote, RecallPosition,
-    RegisterArchive, ReleaseWrites, Request, RequestAdmission, RequestClosure, ReserveQuota,
-    ShownPosition, StoreArchive,
+    ArchivePage, ArchiveRows, CheckIntactEntries, CheckOffer, CheckPeers, CheckSubstitute,
+    ConfirmCaching, DeliverCall, DiscardArchivedRows, DiscardFragments, FetchBlock,
+    FetchCachedFragments, FetchInterval, FetchSegments, FindArchives, FindPublicKey,
+    FindUnlistedReplicas, ForwardCall, InspectEntries, ListAbsentAddresses, ListAbsentWitnesses,
+    ListFormerHolders, ListFragments, ListHeldIntervals, ListPageEnds, MeasureSync,
+    OfferGeneration, PeerRequest, PrepareKeys, ProbeTraffic, QuotaAccount, ReadArchives,
+    ReadCutoffs, ReadVote, RecallPosition, RegisterArchive, ReleaseWrites, Request,
+    RequestAdmission, RequestClosure, ReserveQuota, ShownPosition, StoreArchive,
 };
 use dorado_node::{Node, ScanRequest, Write};
 use dorado_storage::MemoryFileSystem;
@@ -124,7 +124,7 @@ pub async fn read_rows(node: &Node) {
 }
 
 /// Returns the requests that peers send only under more load or data than the recording has.
-fn build_heavy_load_requests() -> [PeerRequest; 30] {
+fn build_heavy_load_requests() -> [PeerRequest; 31] {
     let holder = Contact { id: PeerId::default(), address: ([127, 0, 0, 1], 1).into() };
     let writes = Rows(vec![("key".into(), WriteId(1))]);
     let query = PageQuery {
@@ -176,6 +176,7 @@ fn build_heavy_load_requests() -> [PeerRequest; 30] {
         StoreArchive { page: ArchivePage { archive, rows: Vec::new() }.into(), is_handoff: false }
             .into(),
         ListAbsentWitnesses.into(),
+        CheckSubstitute(holder.id).into(),
         ListAbsentAddresses.into(),
         MeasureSync.into(),
         FindPublicKey(holder).into(),

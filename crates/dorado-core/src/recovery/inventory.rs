@@ -47,7 +47,7 @@ impl ReplicaInventory {
         let possible_roles = (reports.0.iter().flatten().map(|report| report.role))
             .chain(repeat_n(Role::Synced, holder_count))
             .chain(repeat_n(Role::Restored, joining_count));
-        let may_have_successor = range.is_lost() && !reports.excludes_successor();
+        let may_have_successor = range.is_lost() && !reports.excludes_successor(&range.descriptor);
         let lacking_count = (range.count_required_survivors())
             .saturating_sub(range.surviving_holders.len() + holder_count);
         if range.is_lost()
@@ -148,6 +148,22 @@ mod tests {
             predecessors: Vec::new(),
             absent_members,
             absent_unlisted: AbsentPeers::default(),
+        }
+    }
+
+    #[test]
+    fn stand_ins_that_lack_witnesses_exclude_no_successor() {
+        for (stand_in_count, lacks_witnesses, expected) in
+            [(11, false, true), (11, true, false), (12, true, true)]
+        {
+            let ReplicaInventory { mut reports, range, .. } =
+                create_inventory(&vec![Role::StandIn; stand_in_count], 0);
+            for report in reports.0.iter_mut().flatten() {
+                report.missing_witnesses = lacks_witnesses.then(Vec::new);
+            }
+            assert_eq!(reports.excludes_successor(&range.descriptor), expected);
+            let range = RangeState::new(range.rectangle, range.descriptor, &reports);
+            assert_eq!(range.may_have_unknown_successor, !expected);
         }
     }
 

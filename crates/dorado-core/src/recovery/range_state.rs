@@ -39,7 +39,8 @@ impl RangeState {
         let required_slots = select_required_sources(&descriptor, reports);
         let synced_count = reports.get_slots_with_role(Role::Synced).len();
         // A holder that has restarted may have an old disk, which has forgotten a successor.
-        let current_count = (reports.get_slots_with_role(Role::StandIn).len())
+        let current_count = reports
+            .count_intact_holders(&descriptor)
             .saturating_sub(MAX_RESTORED_MEMBERS)
             .max(synced_count);
         RangeState {
@@ -109,8 +110,8 @@ pub fn join_lost_ranges(ranges: impl IntoIterator<Item = RangeState>) -> Vec<Ran
 }
 
 impl Reports {
-    /// Returns true if so many intact holders are at the surveyed epoch that no successor has a quorum.
-    pub fn excludes_successor(&self) -> bool {
-        self.get_slots_with_role(Role::StandIn).len() > SLOT_COUNT - PAXOS_QUORUM
+    /// Returns true if so many intact holders are at the epoch of `descriptor` that no successor has a quorum.
+    pub fn excludes_successor(&self, descriptor: &Descriptor) -> bool {
+        self.count_intact_holders(descriptor) > SLOT_COUNT - PAXOS_QUORUM
     }
 }

@@ -138,7 +138,7 @@ impl Coordinator {
             if reports.get_slots_with_role(Role::Synced).len() >= READ_QUORUM {
                 break;
             }
-            if is_first && !reports.excludes_successor() {
+            if is_first && !reports.excludes_successor(&route.descriptor) {
                 self.runtime.run_with_timeout(timeout, self.ring.refresh_route(route)).await;
             }
             if self.ring.is_route_superseded(route) {

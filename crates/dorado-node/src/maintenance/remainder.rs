@@ -6,11 +6,14 @@
 
 use std::sync::Arc;
 
-use dorado_core::{Slot, paxos::find_decided_split, restore::QuorumRule};
+use dorado_core::{
+    RangeId, Slot, paxos::find_decided_split, region::Role, restore::QuorumRule,
+    survey::discount_holder,
+};
 use futures::future::join_all;
 
 use super::{Maintenance, task::RangeTask};
-use crate::rpc::messages::{Publish, ReadVote};
+use crate::rpc::messages::{HolderVote, Publish, ReadVote};
 
 /// The lookups between two reads of the votes.
 const LOOKUP_COUNT: usize = 9;
@@ -27,6 +30,18 @@ impl Maintenance {
         }
     }
 
+    /// An old disk may have forgotten its vote, so a stand-in counts as restored while it awaits witnesses.
+    pub fn handle_read_vote(&self, range: &RangeId) -> Option<HolderVote> {
+        let is_waiting = self.ring.is_waiting_for_witnesses();
+        let missing_witnesses = self.ring.list_missing_witnesses();
+        let (role, accepted, needs_witnesses) = self.regions.read_vote(range)?;
+        Some(HolderVote {
+            role: if needs_witnesses && is_waiting { role.min(Role::Restored) } else { role },
+            accepted,
+            missing_witnesses: missing_witnesses.filter(|_| needs_witnesses),
+        })
+    }
+
     async fn learn_decided_split(self: &Arc<Self>, task: &RangeTask) {
         let parent = &task.route.descriptor;
         let successors = self.ring.get_directory().list_newer(&task.range.rectangle, parent.epoch);
@@ -39,15 +54,20 @@ impl Maintenance {
             let publication = self.ring.send_control(slot.contact, Publish(vec![parent.clone()]));
             self.ring.learn_descriptors(&publication.await.ok()?);
             let call = self.ring.send_control(slot.contact, ReadVote(task.range.clone()));
-            let (role, vote) = call.await.ok()??;
-            Some((role.for_vote(&slot), vote))
+            Some((slot, call.await.ok()??))
         };
         let timeout = self.ring.rpc.extend_for_lag(self.timing.failure_timeout);
         let reads =
             parent.slots.map(|slot| self.runtime.run_with_timeout(timeout, read_vote(slot)));
         let votes: Vec<_> = join_all(reads).await.into_iter().flatten().flatten().collect();
-        if QuorumRule::DEFAULT.is_met(votes.iter().map(|(role, _)| *role))
-            && let Some(split) = find_decided_split(votes.into_iter().map(|(_, vote)| vote))
+        let roles = votes.iter().map(|(slot, vote)| {
+            let answered_slots = votes.iter().map(|(slot, _)| slot);
+            discount_holder(vote.role, vote.missing_witnesses.as_deref(), answered_slots)
+                .for_vote(slot)
+        });
+        if QuorumRule::DEFAULT.is_met(roles)
+            && let Some(split) =
+                find_decided_split(votes.into_iter().map(|(_, vote)| vote.accepted))
         {
             tracing::debug!(range = ?task.range, "learned a split from its votes");
             self.ring.learn_descriptors(&split.successors);

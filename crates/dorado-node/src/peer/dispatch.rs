@@ -134,6 +134,7 @@ async fn dispatch_peer_request(
         }
         R::CheckOffer(body) => serve_now(body, |body| Ok(ring.is_offer_open(&body.0))),
         R::RecallPosition(body) => serve_now(body, |body| Ok(ring.handle_recall_position(body))),
+        R::CheckSubstitute(body) => serve_now(body, |body| Ok(ring.can_substitute(body.0))),
         R::ListFormerHolders(body) => {
             serve_now(body, |body| Ok(ring.handle_list_former_holders(body)))
         }
@@ -157,7 +158,7 @@ async fn dispatch_peer_request(
             let latency = Box::pin(holder.measure_sync_latency()).await;
             serve_now(body, |_| latency)
         }
-        R::ReadVote(body) => serve_now(body, |body| Ok(holder.regions.read_vote(&body.0))),
+        R::ReadVote(body) => serve_now(body, |body| Ok(maintenance.handle_read_vote(&body.0))),
         R::CheckIntactEntries(body) => {
             serve_now(body, |body| Ok(holder.regions.has_intact_entries(body.0)))
         }

@@ -100,7 +100,7 @@ impl Recovery {
         unlisted.add_survivors(&mut range);
         let surviving_descriptor = std::mem::replace(&mut range.descriptor, descriptor.clone());
         if range.is_lost()
-            && !reports.excludes_successor()
+            && !reports.excludes_successor(descriptor)
             && !self.ring.is_route_superseded(&route)
         {
             let Some(_) =

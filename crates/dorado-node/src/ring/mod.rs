@@ -199,6 +199,7 @@ impl Ring {
             stored.state.get_recent_addresses(),
             stored.witnesses,
             stored.former_witnesses,
+            !stored.state.is_initialized,
             rpc.runtime.now(),
         );
         Ring {

@@ -27,7 +27,7 @@ use super::{
 };
 use crate::rpc::{
     Encoded,
-    messages::{Publish, RecallPosition, RecalledPositions, ShownPosition},
+    messages::{CheckSubstitute, Publish, RecallPosition, RecalledPositions, ShownPosition},
 };
 
 pub const WITNESS_RECORD_NAME: &[u8] = b"witnesses";
@@ -59,6 +59,8 @@ pub struct Witness {
     answered_peers: BTreeSet<PeerId>,
     /// The remembered addresses that have neither answered nor failed yet.
     pending_addresses: Vec<SocketAddr>,
+    /// True if no earlier process of this directory was in an initialized network.
+    is_new_peer: bool,
 }
 
 impl Witness {
@@ -66,6 +68,7 @@ impl Witness {
         remembered_addresses: &[SocketAddr],
         saved: Option<SavedWitnesses>,
         former_witnesses: Vec<Contact>,
+        is_new_peer: bool,
         now: Instant,
     ) -> Witness {
         let saved = saved.unwrap_or_default();
@@ -79,6 +82,7 @@ impl Witness {
             saved,
             answered_peers: BTreeSet::new(),
             pending_addresses: remembered_addresses.to_vec(),
+            is_new_peer,
         }
     }
 
@@ -120,6 +124,15 @@ impl Ring {
         };
         witness.positions.record_position(shown);
         reply
+    }
+
+    /// Returns true if this peer, found at the address of `witness_id`, is evidence that that one was erased.
+    /// An earlier peer may instead have swapped addresses with it, or have been its relay.
+    pub fn can_substitute(&self, witness_id: PeerId) -> bool {
+        let is_new_peer = self.witness.lock().is_new_peer;
+        is_new_peer
+            && self.rpc.get_traffic_counters().reachability.is_direct()
+            && !self.rpc.has_relayed(witness_id)
     }
 
     /// Returns true until every witness of the last process has answered, or all but a few. Those are
@@ -175,7 +188,8 @@ impl Ring {
         self.update_wait();
         let now = self.runtime.now();
         let mut suspected_ids = self.list_witness_ids();
-        suspected_ids.retain(|id| self.is_suspected(*id));
+        let candidates = self.find_substitute_candidates();
+        suspected_ids.retain(|id| self.is_suspected(*id) && !candidates.contains_key(id));
         let key = self.local_store.get_position_with_origin().get_sort_key();
         let conflict_count = self.get_table().get_conflict_count();
         let has_joined = self.has_joined();
@@ -192,7 +206,9 @@ impl Ring {
         let due = witness.detector.poll_calls(key, may_have_clone, is_suspected, &self.timing, now);
         let is_save_due = now >= witness.next_save_time;
         drop(witness);
-        due.into_iter().for_each(|contact| self.start_witness_call(contact));
+        for contact in due {
+            self.start_witness_call(contact, candidates.get(&contact.id).copied());
+        }
         if !self.is_waiting_for_witnesses() && (self.choose_witnesses() || is_save_due) {
             self.save_witnesses();
         }
@@ -203,12 +219,41 @@ impl Ring {
         witness.detector.get_witnesses().list_contacts().map(|contact| contact.id).collect()
     }
 
-    fn start_witness_call(self: &Arc<Self>, contact: Contact) {
+    /// Returns the peers that may substitute for missing witnesses, by the id of the witness.
+    fn find_substitute_candidates(&self) -> BTreeMap<PeerId, Contact> {
+        let table = self.get_table();
+        let detector = &self.witness.lock().detector;
+        let now = self.runtime.now();
+        detector.list_substitute_candidates(&table, &self.timing, now).into_iter().collect()
+    }
+
+    /// Makes `candidate` a witness instead of `witness_id`, if it confirms that it is a substitute.
+    async fn consult_candidate(self: &Arc<Self>, witness_id: PeerId, candidate: Contact) {
+        let call = self.send_control(candidate, CheckSubstitute(witness_id));
+        let reply = self.runtime.run_with_timeout(self.timing.failure_timeout, call).await;
+        let now = self.runtime.now();
+        if matches!(reply, Some(Ok(true)))
+            && self.witness.lock().detector.handle_substitute(witness_id, candidate, now)
+        {
+            tracing::info!(
+                ?witness_id,
+                ?candidate,
+                "a new peer has the address of a missing witness"
+            );
+            // The candidate is no longer new after its next start.
+            self.save_witnesses();
+        }
+    }
+
+    fn start_witness_call(self: &Arc<Self>, contact: Contact, candidate: Option<Contact>) {
         let contact =
             self.get_table().get_record(contact.id).map_or(contact, |known| known.contact);
         let ring = self.clone();
         self.runtime.spawn(async move {
             ring.consult_witness(contact.into()).await;
+            if let Some(candidate) = candidate {
+                ring.consult_candidate(contact.id, candidate).await;
+            }
             ring.witness.lock().detector.handle_call_end(contact.id, ring.runtime.now());
         });
     }

@@ -173,7 +173,7 @@ define_requests!(PeerRequest {
     ConfirmCaching -> (),
     FetchCachedFragments -> Vec<FetchedFragment>,
     ListPageEnds -> Vec<Key>,
-    ReadVote -> Option<(Role, Option<Proposal>)>,
+    ReadVote -> Option<HolderVote>,
     AnnounceStart -> (),
     RecallPosition -> RecalledPositions,
     CheckPeers -> Vec<PeerState>,
@@ -201,6 +201,7 @@ define_requests!(PeerRequest {
     ForwardCall -> Option<AuthenticatedMessage>,
     DeliverCall -> Option<AuthenticatedMessage>,
     CheckIntactEntries -> bool,
+    CheckSubstitute -> bool,
 });
 
 define_requests!(RangeRequest {
@@ -323,6 +324,18 @@ pub struct RecallPosition(pub ShownPosition);
 /// Asks what a holder has accepted for a range of which it may only have a remainder, and in which role.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadVote(pub RangeId);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HolderVote {
+    pub role: Role,
+    pub accepted: Option<Proposal>,
+    /// The missing witnesses of a holder that stands in although it lacks them.
+    pub missing_witnesses: Option<Vec<Contact>>,
+}
+
+/// Asks the peer at the address of this missing witness whether it is new, and was never its relay.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CheckSubstitute(pub PeerId);
 
 /// Asks a peer for which parts of each of these lost ranges it has a backup or a remainder.
 #[derive(Debug, Serialize, Deserialize)]

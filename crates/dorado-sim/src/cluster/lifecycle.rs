@@ -78,6 +78,15 @@ impl Cluster {
         target
     }
 
+    /// Starts a second process with the id of `peer` from `disk`, at a new address, and returns its index.
+    pub fn add_duplicate(&self, peer: usize, disk: MemoryFileSystem) -> usize {
+        let (id, duplicate) = (self.get_contact(peer).id, self.add_peer(LinkOptions::default()));
+        self.replace_disk(duplicate, disk);
+        self.update_peer(duplicate, |duplicate| duplicate.id = id);
+        self.start_peer(duplicate);
+        duplicate
+    }
+
     /// Signs and installs the first descriptor, and waits until every running peer is ready.
     pub async fn initialize_network(&self) -> Result<(), Violation> {
         let super::ClusterOptions { failure_timeout, request_timeout, .. } = self.0.options;

@@ -6,7 +6,7 @@ use dorado_sim::messages::AuthorityClaim;
 
 use crate::fixture::*;
 
-async fn revoke_subject(cluster: &Cluster, peer: usize, subject: Subject) {
+pub async fn revoke_subject(cluster: &Cluster, peer: usize, subject: Subject) {
     let revocation = packing::encode(&cluster.get_root_key().sign_revocation(subject));
     let request = cluster.run_request(peer, "revoke", async move |node| {
         node.install_revocation(&revocation, FAILURE_TIMEOUT).await

@@ -1,6 +1,11 @@
 //! A split of which the holders learn only one part.
 
-use crate::fixture::*;
+use dorado_core::survey::get_leader_rank;
+
+use crate::{
+    fixture::*,
+    witnesses::{kill_peers, start_from_snapshots, take_snapshots},
+};
 
 /// From its decision on, the proposer of a split only answers reads, which name the part of their key.
 fn isolate_split_proposer(cluster: &Cluster) -> (Arc<Mutex<Option<usize>>>, FaultId) {
@@ -78,5 +83,70 @@ fn second_part_of_a_split_is_found_with_two_joining_and_four_lost_holders() {
         cluster.sleep(FAILURE_TIMEOUT).await;
         cluster.get_network().remove_fault(sync_fault);
         (0..16).for_each(|peer| cluster.start_peer(peer));
+    });
+}
+
+/// The snapshots have one vote for a split that was never decided, and none for the decided one.
+#[test]
+fn snapshots_that_lack_witnesses_learn_no_split_from_their_votes() {
+    run_script(build_options(32), async |cluster| {
+        cluster.start_network(14).await.unwrap();
+        wait_until_stable(cluster).await;
+        let (parent, peers) = (get_descriptor(cluster), Vec::from_iter(0..14));
+        let voter_slot = (0..14).max_by_key(|&index| get_leader_rank(&parent, index)).unwrap();
+        let voter = cluster.list_holders(KEY.as_bytes())[voter_slot];
+        let first_proposal = Arc::new(Mutex::new(None));
+        let shared_proposal = first_proposal.clone();
+        let accept_fault = block_requests(cluster, move |message, request| {
+            let RangeRequest::Accept(accept) = request else { return false };
+            let parts = accept.proposal.decree.successors.clone();
+            shared_proposal.lock().get_or_insert((message.source, parts));
+            message.target != voter
+        });
+        let keys = put_values(cluster, 0, 40, 100).await;
+        wait_until(cluster, "a split is proposed", || first_proposal.lock().is_some()).await;
+        let (first_proposer, undecided_parts) = first_proposal.lock().clone().unwrap();
+        block_requests(cluster, move |message, request| {
+            matches!(request, RangeRequest::Prepare(_))
+                && [message.source, message.target].contains(&voter)
+        });
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        cluster.replace_disk(first_proposer, Default::default());
+        let vote_fault =
+            block_requests(cluster, |_, request| matches!(request, RangeRequest::Accept(_)));
+        let deletes = (0..12).map(|index| Write { key: format!("z{index}").into(), value: None });
+        cluster.write_batch(voter, deletes.collect()).await.unwrap();
+        let mut snapshots = take_snapshots(cluster, &peers);
+        let (proposer, _) = isolate_split_proposer(cluster);
+        [accept_fault, vote_fault]
+            .into_iter()
+            .for_each(|fault| cluster.get_network().remove_fault(fault));
+        cluster.start_peer(first_proposer);
+        wait_until(cluster, "the split is decided", || proposer.lock().is_some()).await;
+        let proposer = proposer.lock().unwrap();
+        let decided_parts = cluster.get_node(proposer).unwrap().list_adopted_descriptors();
+        assert!(undecided_parts.iter().all(|part| !decided_parts.contains(part)));
+
+        let others = Vec::from_iter(peers.iter().copied().filter(|&peer| peer != proposer));
+        kill_peers(cluster, &others);
+        let current = take_snapshots(cluster, &others);
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        snapshots.retain(|(peer, _)| ![first_proposer, proposer].contains(peer));
+        snapshots.sort_by_key(|(peer, _)| *peer != voter);
+        snapshots.truncate(11);
+        let vote_reads = record_requests(cluster, |_, request| match request {
+            Request::Peer(PeerRequest::ReadVote(read)) => Some(read.0),
+            _ => None,
+        });
+        start_from_snapshots(cluster, &snapshots);
+        cluster.sleep(FAILURE_TIMEOUT).await;
+        let reads = snapshots.iter().map(|(peer, _)| cluster.get(*peer, keys[0].clone()));
+        futures::future::join_all(reads).await;
+        cluster.sleep(30 * FAILURE_TIMEOUT).await;
+        assert!(vote_reads.lock().contains(&parent.get_id()));
+        let adopted = cluster.get_node(voter).unwrap().list_adopted_descriptors();
+        let is_forked = undecided_parts.iter().any(|part| adopted.contains(part));
+        assert!(!is_forked, "a split that was never decided is adopted");
+        start_from_snapshots(cluster, &current);
     });
 }

@@ -99,3 +99,33 @@ fn range_that_changes_during_a_revocation_check_is_surveyed_again() {
         futures::future::join(check, restart_holder).await;
     });
 }
+
+/// Commands on copies of a network directory share no lock, so both check before either revokes.
+#[test]
+#[should_panic(expected = "the revocations would leave 11 holders")]
+fn concurrent_revocation_checks_keep_twelve_holders() {
+    run_on_range(14, async |cluster, holders, _| {
+        put_value(cluster, holders[0], KEY).await;
+        cluster.crash_peer(holders[13], CrashKind::Kill);
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        let checks =
+            [0, 1].map(|index| check_revocation(cluster, holders[index], holders[index + 2]));
+        let results = futures::future::join_all(checks).await;
+        assert!(results.iter().any(Result::is_err), "the revocations would leave 11 holders");
+        cluster.start_peer(holders[13]);
+    });
+}
+
+/// No message tells the holders of the revocation, so they see only a partition.
+#[test]
+#[should_panic(expected = "a revoked peer serves")]
+fn revoked_peer_serves_nothing_before_its_first_refused_call() {
+    run_on_range(15, async |cluster, holders, outsiders| {
+        put_value(cluster, holders[0], KEY).await;
+        isolate_peers(cluster, outsiders);
+        let subject = Subject::Peer(cluster.get_contact(holders[0]).id);
+        crate::access::revoke_subject(cluster, outsiders[0], subject).await;
+        cluster.sleep(10 * FAILURE_TIMEOUT).await;
+        assert!(get_version(cluster, holders[0]).await.is_err(), "a revoked peer serves");
+    });
+}

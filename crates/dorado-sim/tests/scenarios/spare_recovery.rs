@@ -105,6 +105,17 @@ fn range_continues_from_eight_holders_and_the_restarted_spares_of_two_more() {
     });
 }
 
+/// Every slot has a complete spare, but a spare has no vote.
+#[test]
+#[should_panic(expected = "the range waits for an operator")]
+fn range_with_spares_recovers_by_itself_from_the_loss_of_six_holders() {
+    run_with_spares(async |cluster, Members { holders, operator, .. }, keys| {
+        kill_peers(cluster, &holders[..6]);
+        cluster.sleep(STEP_TIMEOUT).await;
+        cluster.get(operator, keys[0].clone()).await.expect("the range waits for an operator");
+    });
+}
+
 #[test]
 fn spares_that_restart_before_the_acceptance_arrives_still_restore_the_range() {
     run_with_spares(async |cluster, Members { holders, spares, operator }, keys| {

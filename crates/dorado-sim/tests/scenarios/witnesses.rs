@@ -375,6 +375,27 @@ fn seven_clones_of_running_holders_do_not_fork_a_range() {
     assert_clones_of_running_holders_do_not_fork(7);
 }
 
+/// Each side of the partition has 7 running holders, and flagged copies of 2 from the other side.
+#[test]
+#[should_panic(expected = "two were decided")]
+fn four_copied_directories_on_both_sides_of_a_partition_do_not_fork_a_range() {
+    run_on_range(14, async |cluster, holders, _| {
+        let epoch = get_descriptor(cluster).epoch;
+        let mut sides = [holders[..7].to_vec(), holders[7..].to_vec()];
+        for (side_index, originals) in [&holders[7..9], &holders[..2]].into_iter().enumerate() {
+            for &peer in originals {
+                let copy = cluster.snapshot_disk(peer).copy_files(1 << 40);
+                sides[side_index].push(cluster.add_duplicate(peer, copy));
+            }
+        }
+        cluster.get_network().add_partition(&sides[0], &sides[1]);
+        let first = wait_for_successor(cluster, sides[0][0], epoch).await;
+        let second = wait_for_successor(cluster, sides[1][0], epoch).await;
+        assert!(first.is_none() || second.is_none(), "two were decided for one epoch");
+        kill_peers(cluster, &[&sides[0][7..], &sides[1][7..]].concat());
+    });
+}
+
 /// Starts `old_count` snapshots among `peer_count` peers, while the peers without a slot are unreachable.
 fn assert_snapshots_wait(peer_count: usize, old_count: usize) {
     run_with_snapshots(peer_count, old_count, async |cluster, snapshots, outsiders| {
@@ -655,6 +676,75 @@ fn acceptance_ends_the_wait_for_three_holders_that_are_gone() {
         let mut page = cluster.run_request(holders[0], "propose", propose).await.unwrap();
         let acceptance = page.declarations.remove(0);
         cluster.install_descriptor(holders[0], acceptance.descriptor).await.unwrap();
+    });
+}
+
+#[test]
+fn intact_range_recovers_from_a_power_cut_that_erases_peers() {
+    // Old ids, new ids, and peers that stay off.
+    for counts in [[3, 0, 0], [0, 3, 0], [0, 4, 0], [0, 1, 2], [0, 2, 2], [1, 1, 2]] {
+        run_on_range(14, async |cluster, holders, _| {
+            let [old_id_count, new_id_count, stopped_count] = counts;
+            let version = overwrite_value(cluster, holders[0]).await;
+            holders.iter().for_each(|&peer| cluster.crash_peer(peer, CrashKind::PowerLoss));
+            let returning = &holders[stopped_count..];
+            for &peer in &returning[..old_id_count] {
+                cluster.replace_disk(peer, MemoryFileSystem::new());
+            }
+            for &peer in &returning[old_id_count..][..new_id_count] {
+                cluster.replace_identity(peer);
+            }
+            returning.iter().for_each(|&peer| cluster.start_peer(peer));
+            cluster.sleep(30 * FAILURE_TIMEOUT).await;
+            assert_eq!(get_version(cluster, holders[13]).await, Ok(Some(version)), "{counts:?}");
+            holders.iter().for_each(|&peer| cluster.start_peer(peer));
+        });
+    }
+}
+
+#[test]
+fn new_peer_at_the_address_of_a_holder_ends_the_wait_after_a_power_cut() {
+    run_without_three_holders(async |cluster, holders| {
+        cluster.replace_identity(holders[11]);
+        cluster.start_peer(holders[11]);
+    });
+}
+
+/// After its restart a peer is no substitute, so the holders must have saved it as their witness.
+#[test]
+fn substitutes_count_after_a_second_power_cut() {
+    run_on_range(14, async |cluster, holders, _| {
+        let version = overwrite_value(cluster, holders[0]).await;
+        let paxos_fault =
+            block_requests(cluster, |_, request| matches!(request, RangeRequest::Prepare(_)));
+        holders[11..].iter().for_each(|&peer| cluster.replace_identity(peer));
+        restart_peers(cluster, holders);
+        cluster.sleep(5 * FAILURE_TIMEOUT).await;
+        restart_peers(cluster, holders);
+        cluster.get_network().remove_fault(paxos_fault);
+        cluster.sleep(30 * FAILURE_TIMEOUT).await;
+        assert_eq!(get_version(cluster, holders[0]).await, Ok(Some(version)));
+    });
+}
+
+/// Peers that were in the network before their start may be relays, or have swapped addresses.
+#[test]
+fn earlier_peers_at_the_addresses_of_silent_holders_are_no_substitutes() {
+    run_on_range(14, async |cluster, holders, _| {
+        let (epoch, others) = (get_descriptor(cluster).epoch, &holders[11..]);
+        let fault = cluster.get_network().add_filter(|message| match message.decode_request() {
+            Some(Request::Peer(PeerRequest::CheckSubstitute(_))) => Verdict::Reset,
+            _ => Verdict::Deliver,
+        });
+        others.iter().for_each(|&peer| cluster.replace_identity(peer));
+        restart_peers(cluster, holders);
+        cluster.sleep(30 * FAILURE_TIMEOUT).await;
+        restart_peers(cluster, others);
+        cluster.get_network().remove_fault(fault);
+        cluster.sleep(30 * FAILURE_TIMEOUT).await;
+        assert_eq!(get_descriptor(cluster).epoch, epoch, "the holders have decided an epoch");
+        others.iter().for_each(|&peer| cluster.replace_identity(peer));
+        restart_peers(cluster, others);
     });
 }
 

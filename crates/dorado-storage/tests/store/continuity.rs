@@ -81,6 +81,52 @@ fn loss_of_the_last_frame_is_a_truncation() {
     assert_eq!(take_rollback(&open_memory(&disk)), None);
 }
 
+/// Writes a row, backs the store up and writes another row. `stop_store` then gets the disk, and the
+/// changed files for which `is_restored` holds are overwritten in place. The disk cannot preallocate blocks.
+fn assert_restore_in_place_is_evident(
+    stop_store: fn(&MemoryFileSystem),
+    is_restored: fn(&str) -> bool,
+) {
+    let disk = MemoryFileSystem::new();
+    disk.set_atomic_write_bytes(4096);
+    let store = TestStore::open(&disk, &StoreOptions::default()).unwrap();
+    store.write_rows(create_rows([0], 10)).unwrap();
+    let backup = disk.snapshot();
+    store.write_rows(create_rows([1], 10)).unwrap();
+    stop_store(&disk);
+    for (name, length) in backup.list_files().unwrap() {
+        let contents = backup.read_file(&name).unwrap();
+        if is_restored(&name) && contents != disk.read_file(&name).unwrap() {
+            let file = disk.open_file(&name).unwrap();
+            file.set_length(length).unwrap();
+            file.write_at(0, &contents).unwrap();
+        }
+    }
+    let store = TestStore::open(&disk, &StoreOptions::default()).unwrap();
+    assert!(take_rollback(&store).is_some(), "the restore is not recognized");
+}
+
+#[test]
+fn restore_of_only_the_log_is_evident_after_a_crash_of_the_process() {
+    assert_restore_in_place_is_evident(MemoryFileSystem::kill_process, |name| {
+        name.ends_with(".log")
+    });
+}
+
+#[test]
+#[should_panic(expected = "the restore is not recognized")]
+fn restore_of_only_the_log_is_evident_after_a_power_loss() {
+    assert_restore_in_place_is_evident(MemoryFileSystem::lose_unsynced_changes, |name| {
+        name.ends_with(".log")
+    });
+}
+
+#[test]
+#[should_panic(expected = "the restore is not recognized")]
+fn restore_in_place_is_evident_without_preallocation() {
+    assert_restore_in_place_is_evident(MemoryFileSystem::kill_process, |_| true);
+}
+
 /// Backs up a store, writes to it, runs `script` in the directory of both, and opens the store. One
 /// process writes before and after the backup, which leaves the least evidence.
 fn find_rollback_after(script: &str) -> Option<Rollback> {

@@ -11,14 +11,16 @@ use super::{RegionStore, metadata::save_region};
 use crate::rpc::{Outcome, Reply, messages::Refusal};
 
 impl RegionStore {
-    /// Returns this peer's role in `range` and what it has accepted there, if it still has the range
-    /// or a remainder of it.
-    pub fn read_vote(&self, range: &RangeId) -> Option<(Role, Option<Proposal>)> {
+    /// Returns this peer's role in `range`, what it has accepted there, and whether that role needs
+    /// witnesses, if it still has the range or a remainder of it.
+    pub fn read_vote(&self, range: &RangeId) -> Option<(Role, Option<Proposal>, bool)> {
         let state = self.state.read();
         let mut regions =
             state.regions.find_overlapping(&range.rectangle).map(|piece| &piece.value);
         let held = regions.find(|held| held.region.descriptor.get_id() == *range)?;
-        state.failure.is_none().then(|| (held.role, held.region.acceptor.get_accepted().cloned()))
+        let accepted = held.region.acceptor.get_accepted().cloned();
+        let needs_witnesses = held.region.needs_witnesses(self.peer_id, self.incarnation);
+        state.failure.is_none().then_some((held.role, accepted, needs_witnesses))
     }
 
     /// Applies `edit` atomically to the acceptors of `ranges`, in which this peer must count with at
