@@ -255,7 +255,7 @@ async fn start_with_too_few_file_descriptors_loses_nothing() {
     assert!(errors.iter().any(|error| error.contains("store")), "{errors:#?}");
 
     cluster.restart_peers([0]).await;
-    // The peer first waits for its four stopped witnesses.
+    // The peer answers only after its Sync.
     let client = cluster.create_client(0);
     let timeout = std::time::Duration::from_secs(60);
     assert!(client.clone().with_timeout(timeout).get("absent").await.unwrap().is_none());
