@@ -27,4 +27,4 @@ A site with only one reachable peer outside it is not noticed.
 
 ## Test
 
-`peer_that_only_its_first_helper_can_dial_takes_a_relay`.
+`peer_that_only_its_first_helper_can_dial_takes_a_relay`. `firewall_is_detected_with_one_helper_outside_the_site` shows the remaining case, and is expected to fail.

@@ -549,6 +549,18 @@ impl Connection {
         self.state.lock().calls.values().any(|call| !call.sender.is_closed())
     }
 
+    /// Returns true if this end awaits the answer to a foreground call, or has one to send.
+    pub fn has_foreground_calls(&self) -> bool {
+        let (state, class) = (self.state.lock(), TrafficClass::Foreground);
+        state.incoming_call_counts[class.get_priority_index()] > 0
+            || state.calls.values().any(|call| call.class == class && !call.sender.is_closed())
+    }
+
+    /// Returns true if this end has an outstanding call of another class than control.
+    pub fn has_outgoing_transfers(&self) -> bool {
+        self.state.lock().calls.values().any(|call| call.class != TrafficClass::Control)
+    }
+
     pub fn is_idle(&self) -> bool {
         let state = self.state.lock();
         state.calls.is_empty() && state.incoming_call_counts == PerClass::default()

@@ -106,6 +106,15 @@ impl DialQueue {
         self.waiting.len()
     }
 
+    /// Returns the number of control and foreground dials that wait, and not for their backoff.
+    pub fn count_urgent_dials(&self) -> usize {
+        let now = Instant::now();
+        self.waiting
+            .iter()
+            .filter(|dial| !dial.class.is_background() && dial.ready_at <= now)
+            .count()
+    }
+
     pub fn push_dial(&mut self, connection_id: u64, destination: Destination, class: TrafficClass) {
         self.push_delayed_dial(connection_id, destination, class, Duration::ZERO);
     }

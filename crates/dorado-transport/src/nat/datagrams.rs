@@ -187,14 +187,22 @@ pub(super) fn send_datagram(shared: &Arc<Shared>, target: PeerId, packets: Optio
     let request_relay = own_relay.filter(|_| is_request_due && own_relay != relay);
     let [connection, target_connection, request_connection] =
         [relay, target_relay, request_relay].map(find_connection);
-    [relay, target_relay]
-        .into_iter()
-        .flatten()
-        .filter(|_| !is_punched)
-        .for_each(|peer| pool.record_own_packets(peer));
+    // An announcement through the target's relay only spreads the target's packets over more relays. Without a
+    // transfer to this peer, that is not worth a socket of a full pool, unless the route is in doubt.
+    let is_dial_deferred = relay.is_some()
+        && [initial_relay, preferred_relay].contains(&relay)
+        && pool.is_nearly_full()
+        && pool.find_traversal_connection(target).is_none_or(|x| !x.has_outgoing_transfers());
+    // Gossip and surveys would exempt the connections to most relays from eviction.
+    if !is_punched
+        && pool.find_traversal_connection(target).is_some_and(|x| x.has_foreground_calls())
+    {
+        [relay, target_relay].into_iter().flatten().for_each(|peer| pool.record_own_packets(peer));
+    }
     drop(pool);
     if let Some(announcement) = announcement {
-        if let Some(address) = relay_address.filter(|_| target_relay.is_none()) {
+        if let Some(address) = relay_address.filter(|_| target_relay.is_none() && !is_dial_deferred)
+        {
             let destination = Destination { address, peer: None };
             let _ = shared.use_connection(destination, TrafficClass::Control, |_| Ok(()));
         }

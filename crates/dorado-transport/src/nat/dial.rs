@@ -334,6 +334,11 @@ pub(super) async fn introduce_peer(
     let Some(call) = call else { return Ok(not_connected) };
     match call.await {
         Err(CallError::Refused(reason)) => Err(reason),
+        Ok(reply @ ConnectReply::Handshake { .. }) => {
+            // The connection to `sender` is about to be idle, and the target's first packet follows.
+            shared.pool.lock().record_relayed_packets(sender);
+            Ok(reply)
+        }
         result => Ok(result.unwrap_or(not_connected)),
     }
 }

@@ -128,7 +128,8 @@ impl<'a> OfferedHandshake<'a> {
     }
 }
 
-/// Passes each incoming QUIC handshake to the dial whose nonce it has, and ignores the others.
+/// Passes each incoming QUIC handshake to the dial whose nonce it has. One for a withdrawn offer, as after
+/// simultaneous dials, is refused, so that its sender frees its socket and does not blame the direct path.
 pub(super) async fn accept_connections(shared: Weak<Shared>, endpoint: Endpoint) {
     while let Some(incoming) = endpoint.accept().await
         && let Some(shared) = shared.upgrade()
@@ -141,8 +142,9 @@ pub(super) async fn accept_connections(shared: Weak<Shared>, endpoint: Endpoint)
             .iter()
             .find_map(|name| Nonce::try_from(&**name).ok())
             .filter(|_| is_path_allowed);
-        match nonce.and_then(|nonce| shared.nat.open_offers.lock().remove(&nonce)) {
-            Some(sender) => drop(sender.send(incoming)),
+        match nonce.map(|nonce| shared.nat.open_offers.lock().remove(&nonce)) {
+            Some(Some(sender)) => drop(sender.send(incoming)),
+            Some(None) => incoming.refuse(),
             None => incoming.ignore(),
         }
     }

@@ -80,13 +80,49 @@ pub(crate) async fn send_first_packet(
 ) {
     let (peer, relay) = (target.peer.unwrap(), shared.pool.lock().find_listener(target.address));
     start_endpoint(shared).await;
-    shared.nat.routes.lock().record_relay(peer, relay.unwrap()).restart(Some(target.address));
-    datagrams::send_datagram(shared, peer, Some((6, b"packet")));
+    let target = dorado_core::Contact { id: peer, address: target.address };
+    send_introduced_packet(shared, target, relay.unwrap());
+}
+
+/// Sends the first packet of a connection to `target` that `relay` has introduced.
+#[cfg(test)]
+pub(crate) fn send_introduced_packet(
+    shared: &std::sync::Arc<crate::transport::Shared>,
+    target: dorado_core::Contact,
+    relay: PeerId,
+) {
+    shared.nat.routes.lock().record_relay(target.id, relay).restart(Some(target.address));
+    datagrams::send_datagram(shared, target.id, Some((6, b"packet")));
+}
+
+/// Returns true if the check that follows the second successful probe through `helper` finds a firewall.
+#[cfg(test)]
+pub(crate) async fn detect_firewall(
+    shared: &std::sync::Arc<crate::transport::Shared>,
+    helper: dorado_net::Destination,
+) -> bool {
+    let helper = dorado_core::Contact { id: helper.peer.unwrap(), address: helper.address };
+    let mut check = firewall::FirewallCheck::default();
+    check.find_blocked_helpers(shared, helper, shared.nat.listen_address).await;
+    check.find_blocked_helpers(shared, helper, shared.nat.listen_address).await.is_some()
 }
 
 #[cfg(test)]
 pub(crate) async fn start_endpoint(shared: &std::sync::Arc<crate::transport::Shared>) {
     endpoint::QuicEndpoint::get_or_start(shared).await.unwrap();
+}
+
+/// Returns the error of a handshake from `target` to `dialler`, through `relay`, for an offer that is not open.
+#[cfg(test)]
+pub(crate) async fn answer_withdrawn_offer(
+    [target, dialler]: [&std::sync::Arc<crate::transport::Shared>; 2],
+    relay: PeerId,
+) -> std::io::Error {
+    let peer = dialler.credentials.get_peer_id();
+    let key = endpoint::QuicEndpoint::get_or_start(dialler).await.unwrap().get_key();
+    target.nat.routes.lock().record_relay(peer, relay);
+    let endpoint = endpoint::QuicEndpoint::get_or_start(target).await.unwrap();
+    endpoint.connect(peer, key, [0; 16], direct_start::DirectPath::Unknown).await.unwrap_err()
 }
 
 /// Returns the observed address of the QUIC endpoint, and replaces it if there is a `new_address`.

@@ -1,6 +1,7 @@
 //! Shares the connection limit among dials, accepted sockets and established connections.
 //!
-//! A free socket goes first to an introduction, then to a waiting dial, and last to any other peer.
+//! A free socket goes first to a foreground introduction, then to a waiting dial, and last to any other peer.
+//! No socket stays unused for this order, except for a dial-back. See `journal/bug-connection-limit-fails-puts.md`.
 
 use std::{cmp::Reverse, net::IpAddr, sync::atomic::Ordering, time::Duration};
 
@@ -31,16 +32,28 @@ pub(super) struct Introduction {
 }
 
 impl Pool {
-    /// Returns the number of sockets that are left for introductions. Those are nearer their ends than a new
-    /// dial, and a refused dial-back loses several round trips. The bound leaves room for dials to their relays.
+    /// Returns the number of sockets that are left for introductions with foreground calls. Those are nearer their
+    /// ends than a new dial, and a refused dial-back loses several round trips. The bound leaves room for dials to
+    /// their relays.
     fn count_introduction_sockets(&self) -> usize {
-        self.introductions.len().min(self.limits.foreground_count - self.limits.background_count)
+        let max_count = self.limits.foreground_count - self.limits.background_count;
+        self.count_foreground_introductions().min(max_count)
     }
 
-    /// Returns the socket count at which only dial-backs are accepted. It is below that at which dials
-    /// wait, or the connections of other peers would take every socket that a waiting dial frees.
+    fn count_foreground_introductions(&self) -> usize {
+        let ids = self.introductions.keys();
+        ids.filter(|id| self.entries[id].connection.has_foreground_calls()).count()
+    }
+
+    /// Returns the socket count at which only dial-backs are accepted. While a dial waits, it is below that at
+    /// which dials wait, or the connections of other peers would take every socket that the dial frees.
     fn get_inbound_limit(&self) -> usize {
-        self.limits.inbound_count - self.count_introduction_sockets()
+        let is_room_required = self.dial_queue.count_urgent_dials() > 0
+            || self.introductions.values().any(|other| other.dial_back_ip.is_some());
+        match is_room_required {
+            true => self.limits.inbound_count - self.count_introduction_sockets(),
+            false => self.limits.inbound_count,
+        }
     }
 
     pub fn has_room_for_handshake(&self, source: IpAddr) -> bool {
@@ -52,6 +65,11 @@ impl Pool {
         self.handshakes.get_count() < self.limits.handshake_count
             && (socket_count < self.get_inbound_limit()
                 || socket_count < self.limits.foreground_count && is_dial_back())
+    }
+
+    /// Returns true if a few more connections would cause evictions.
+    pub fn is_nearly_full(&self) -> bool {
+        self.get_socket_count() + self.introductions.len() >= self.limits.idle_count * 4 / 5
     }
 
     pub fn count_introductions(&self) -> usize {
@@ -128,7 +146,9 @@ impl Pool {
         }
         let mut next_poll_at = schedule.next_poll_at;
         if schedule.blocked_count > 0 && self.get_socket_count() >= limits.background_count {
-            self.reclaim_connections(schedule.blocked_count.min(limits.handshake_count));
+            // Background dials together free one socket at a time.
+            let count = schedule.blocked_count.min(self.dial_queue.count_urgent_dials().max(1));
+            self.reclaim_connections(count.min(limits.handshake_count));
             // Nothing signals that a busy connection has become idle.
             next_poll_at = next_poll_at
                 .min(Some(Instant::now() + self.get_reclaim_interval() / RECLAIM_POLL_COUNT));
@@ -136,12 +156,12 @@ impl Pool {
         (dials, next_poll_at)
     }
 
-    /// Drains the least recently used idle connections beyond the idle limit. A dial that waits for an
-    /// introduction counts already, so that there is room when its target connects.
+    /// Drains the least recently used idle connections beyond the idle limit. A foreground dial that waits
+    /// for an introduction counts already, so that there is room when its target connects.
     /// `new_id` is exempt, because its first request has not arrived yet.
     pub fn evict_excess_connections(&mut self, new_id: Option<u64>) {
         let excess_count = (self.established_count - self.established_draining_count
-            + self.introductions.len())
+            + self.count_foreground_introductions())
         .saturating_sub(self.limits.idle_count);
         self.drain_idle_connections(excess_count, |id, is_relaying| {
             Some(id) == new_id || is_relaying
@@ -152,7 +172,7 @@ impl Pool {
         (self.dial_timeout / 5).min(MAX_RECLAIM_INTERVAL)
     }
 
-    /// Starts to free `count` sockets, and one for each introduction, when the connection limit is reached.
+    /// Starts to free `count` sockets, and one for each introduction without room, when the connection limit is reached.
     /// An idle connection whose other end does not answer its `Close` is closed without that answer.
     pub fn reclaim_connections(&mut self, count: usize) {
         if self.get_socket_count() < self.limits.background_count.min(self.get_inbound_limit()) {
@@ -169,11 +189,13 @@ impl Pool {
                 }
             }
         }
-        let excess_count = (count + self.introductions.len()).saturating_sub(closing_count);
+        let missing_count = (self.get_socket_count() + self.introductions.len())
+            .saturating_sub(self.limits.foreground_count);
+        let excess_count = (count + missing_count).saturating_sub(closing_count);
         self.drain_idle_connections(excess_count, |_, _| false);
     }
 
-    /// Returns true if `entry` is pinned, or has just carried the packets of this peer's other connections.
+    /// Returns true if `entry` is pinned, or has just carried the packets of this peer's foreground calls.
     fn is_required(&self, entry: &Entry) -> bool {
         entry.own_packets_at.is_some_and(|time| time.elapsed() < self.get_reclaim_interval())
             || entry.handshake.is_some_and(|(peer, _)| self.is_pinned(peer))

@@ -58,7 +58,7 @@ struct Entry {
     is_draining: bool,
     /// When it last carried relayed packets, which are not calls.
     relayed_at: Option<Instant>,
-    /// When it last carried those of this peer's own connections.
+    /// When it last carried those of this peer's own handshakes or foreground calls.
     own_packets_at: Option<Instant>,
     /// When this end last submitted a foreground call on it.
     foreground_call_at: Option<Instant>,
@@ -187,6 +187,11 @@ impl Pool {
     pub fn record_own_packets(&mut self, relay: PeerId) {
         let entry = self.by_peer.get(&relay).and_then(|other| self.entries.get_mut(&other.id));
         entry.into_iter().for_each(|entry| entry.own_packets_at = Some(Instant::now()));
+    }
+
+    #[cfg(test)]
+    pub fn find_own_packets_time(&self, relay: PeerId) -> Option<Instant> {
+        self.entries[&self.by_peer.get(&relay)?.id].own_packets_at
     }
 
     /// Records that this end has submitted a call of `class` on the connection `id`.

@@ -131,14 +131,14 @@ pub(super) async fn hold_control_calls(client: &TestPeer, count: usize) -> Vec<T
 }
 
 /// Returns the relay and the calls of 4 dials of `client`, which wait for their introductions for ever.
-async fn start_stalled_introductions(client: &TestPeer) -> impl Sized + use<> {
+async fn start_stalled_introductions(client: &TestPeer, class: TrafficClass) -> impl Sized + use<> {
     let relay = TestPeer::start().await;
     let proxy = Proxy::start(relay.destination).await;
     client.assert_echo(proxy.destination).await;
     proxy.delay.send_replace(LONG_TIMEOUT);
     let calls = [1, 2, 3, 4].map(|byte| {
         let peer = Some(PeerId([byte; 16]));
-        client.send_request(Destination { peer, ..proxy.destination }, "echo")
+        client.call(Destination { peer, ..proxy.destination }, class, "echo".into(), None)
     });
     let pool = &client.get_shared().pool;
     wait_until("4 dials wait for the relay", || pool.lock().count_introductions() == 4).await;
@@ -148,7 +148,7 @@ async fn start_stalled_introductions(client: &TestPeer) -> impl Sized + use<> {
 #[tokio::test]
 async fn other_peers_take_no_socket_that_a_dial_waits_for() {
     let client = start_limited_peer().await;
-    let _introductions = start_stalled_introductions(&client).await;
+    let _introductions = start_stalled_introductions(&client, Foreground).await;
     let _servers = hold_control_calls(&client, LIMIT - 6).await;
     let other = TestPeer::start().await;
     let _call = client.send_request(other.destination, "echo");
@@ -162,7 +162,7 @@ async fn other_peers_take_no_socket_that_a_dial_waits_for() {
 #[tokio::test]
 async fn dials_that_wait_for_introductions_get_room_before_new_dials() {
     let client = start_limited_peer().await;
-    let _introductions = start_stalled_introductions(&client).await;
+    let _introductions = start_stalled_introductions(&client, Foreground).await;
     let servers = hold_control_calls(&client, LIMIT - 6).await;
 
     let other = TestPeer::start().await;
@@ -170,6 +170,93 @@ async fn dials_that_wait_for_introductions_get_room_before_new_dials() {
     assert_eq!(client.get_counters().waiting_dial_count, 1);
     servers.iter().for_each(TestPeer::release_requests);
     assert_eq!(call.await.unwrap(), "echo");
+}
+
+#[tokio::test]
+async fn introductions_exclude_no_peer_while_no_dial_waits() {
+    let client = start_limited_peer().await;
+    let _introductions = start_stalled_introductions(&client, Foreground).await;
+    let _servers = hold_control_calls(&client, LIMIT - 6).await;
+    let pool = client.get_shared().pool.lock();
+    assert!(pool.has_room_for_handshake(get_loopback_address().ip()));
+}
+
+#[tokio::test]
+async fn control_introductions_delay_no_dial() {
+    let client = start_limited_peer().await;
+    let _introductions = start_stalled_introductions(&client, Control).await;
+    let _servers = hold_control_calls(&client, LIMIT - 6).await;
+    let other = TestPeer::start().await;
+    let _call = client.send_request(other.destination, "echo");
+    assert_eq!(client.get_counters().waiting_dial_count, 0);
+}
+
+#[tokio::test]
+async fn no_connection_is_closed_for_introductions_that_have_room() {
+    let client = start_limited_peer().await;
+    let _introductions = start_stalled_introductions(&client, Foreground).await;
+    let servers = hold_control_calls(&client, LIMIT - 6).await;
+    servers.iter().for_each(TestPeer::release_requests);
+    let pool = &client.get_shared().pool;
+    let list_connections = || pool.lock().list_established_connections();
+    let count_idle = || list_connections().iter().filter(|other| other.is_idle()).count();
+    wait_until("the calls are complete", || count_idle() == servers.len()).await;
+    pool.lock().reclaim_connections(1);
+    assert_eq!(count_idle(), servers.len() - 1);
+}
+
+#[tokio::test]
+async fn control_introductions_close_no_connection_in_advance() {
+    let client = start_limited_peer().await;
+    let servers = join_all((0..24).map(|_| TestPeer::start())).await;
+    for server in &servers {
+        client.call(server.destination, Control, "echo".into(), None).await.unwrap();
+    }
+    let _introductions = start_stalled_introductions(&client, Control).await;
+    let mut pool = client.get_shared().pool.lock();
+    pool.evict_excess_connections(None);
+    assert_eq!(pool.list_established_connections().len(), servers.len() + 1);
+}
+
+#[tokio::test]
+async fn background_dials_close_one_connection_at_a_time() {
+    let client = start_limited_peer().await;
+    let others = join_all((0..8).map(|_| TestPeer::start())).await;
+    let servers = hold_control_calls(&client, LIMIT - 4).await;
+    servers.iter().for_each(TestPeer::release_requests);
+    wait_until("the calls are complete", || client.is_idle()).await;
+    let _calls = Vec::from_iter(
+        others.iter().map(|other| client.call(other.destination, Rebalance, "echo".into(), None)),
+    );
+    let mut pool = client.get_shared().pool.lock();
+    assert!(pool.poll_dials().0.is_empty());
+    assert_eq!(pool.list_established_connections().len(), servers.len() - 1);
+}
+
+#[tokio::test]
+async fn full_pool_dials_a_relay_for_an_announcement_only_without_another_route() {
+    for (held_count, is_relay_connected, expected) in [(0, true, 1), (20, true, 0), (20, false, 1)]
+    {
+        let client = start_limited_peer().await;
+        let (relay, other_relay) = (TestPeer::start().await, TestPeer::start().await);
+        let _servers = hold_control_calls(&client, held_count).await;
+        if is_relay_connected {
+            client.assert_echo(relay.destination).await;
+        }
+        let (address, first_count) =
+            (other_relay.destination.address, client.get_counters().dial_count);
+        let target = dorado_core::Contact { id: PeerId([1; 16]), address };
+        crate::nat::send_introduced_packet(
+            client.get_shared(),
+            target,
+            relay.destination.peer.unwrap(),
+        );
+        let dial_count = client.get_counters().dial_count - first_count;
+        assert_eq!(
+            dial_count, expected,
+            "held_count={held_count}, is_relay_connected={is_relay_connected}"
+        );
+    }
 }
 
 #[tokio::test]

@@ -496,6 +496,20 @@ async fn peer_that_only_its_first_helper_can_dial_takes_a_relay() {
     wait_for_reachability(&peer, Reachability::Relayed).await;
 }
 
+/// One helper that cannot connect may itself have an outbound filter, so the check requires two.
+#[tokio::test]
+#[should_panic(expected = "the firewall is not detected")]
+async fn firewall_is_detected_with_one_helper_outside_the_site() {
+    let [peer, site_helper, outside_helper] =
+        [TestPeer::start().await, TestPeer::start().await, TestPeer::start().await];
+    *outside_helper.get_shared().unreachable_address.lock() = Some(peer.destination.address);
+    for helper in [&site_helper, &outside_helper] {
+        peer.assert_echo(helper.destination).await;
+    }
+    let is_detected = crate::nat::detect_firewall(peer.get_shared(), site_helper.destination).await;
+    assert!(is_detected, "the firewall is not detected");
+}
+
 /// Returns a port whose TCP connections reach `tcp_target`, and whose UDP packets reach `udp_target`.
 async fn start_split_port(tcp_target: &TestPeer, udp_target: &TestPeer) -> Destination {
     loop {

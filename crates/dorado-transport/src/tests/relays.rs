@@ -96,6 +96,31 @@ async fn path_is_direct_once_a_hole_is_punched() {
 }
 
 #[tokio::test]
+async fn handshake_for_a_withdrawn_offer_is_refused() {
+    let relay = start_relay(20).await;
+    let peers = [start_client(&relay).await, start_client(&relay).await];
+    let peers = peers.each_ref().map(|peer| peer.get_shared());
+    let error = crate::nat::answer_withdrawn_offer(peers, relay.destination.peer.unwrap()).await;
+    assert!(error.to_string().contains("refused"), "{error}");
+}
+
+#[tokio::test]
+async fn only_foreground_calls_exempt_the_connection_to_their_relay() {
+    let relay = start_relay(20).await;
+    let caller = start_symmetric_client(&relay, create_options(LONG_TIMEOUT)).await;
+    let callee = start_client(&relay).await;
+    let get_time =
+        || caller.get_shared().pool.lock().find_own_packets_time(relay.destination.peer.unwrap());
+    let send_control = || caller.call(get_contact(&callee), Control, "echo".into(), None);
+    send_control().await.unwrap();
+    let handshake_time = get_time();
+    send_control().await.unwrap();
+    assert_eq!(get_time(), handshake_time);
+    caller.assert_echo(get_contact(&callee)).await;
+    assert!(get_time() > handshake_time);
+}
+
+#[tokio::test]
 async fn connection_through_a_relay_authenticates_both_ends() {
     let relay = start_relay(20).await;
     let caller = start_symmetric_client(&relay, create_options(LONG_TIMEOUT)).await;
