@@ -30,3 +30,9 @@ two after it, in `crates/dorado-tables/tests/files/sources.rs`.
 Most unlisted names are a place beside a word for time: `Sydney time`, `hora de Chile`, `Türkiye saatine göre`. Such a pair is now a statement. The place is a city of the time zone database, or one of about 60 countries,
 matched by its stem so that inflections fit. A line that names a zone in another way is read as before. Any capitalized word would have refused `Start Time`, and a place alone every title.
 A name without a listed place or word is still ignored, so the expected failure now has one in Swahili. `zone_that_is_named_by_its_place_must_agree_with_the_flag` has its former line.
+
+## Winter time
+
+An independent tester (a model) found that `Date (Europe/Paris heure d'hiver)` replaced the right flag, so July was an hour off. Any word after a zone's name now makes it a statement that the flag must agree with,
+and the usual words for winter time are known (`name_of_a_zone_before_other_words_replaces_no_flag`). Also, `summer and winter time` was taken for standard time, and `Australian Eastern Time` for that of New York.
+A summer word alone cannot cancel the statement, because of `standard time; add 1 hour for daylight saving time`, so it needs a conjunction.

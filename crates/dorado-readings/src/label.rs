@@ -24,6 +24,16 @@ impl<'a> Label<'a> {
     /// Returns the label for a column's header. Its unit is in brackets, or is a known unit in
     /// parentheses or at the end. A qualifier such as `(2m)` or `[10 min]` stays in the name.
     pub fn from_header(header: &str) -> Label<'static> {
+        Label::parse_header(header, true)
+    }
+
+    /// Returns true if the import of some release has stored `header` as a label, unchanged. Exports have such
+    /// labels without quotes, so a new form of a header must not change the result.
+    pub fn is_stored_header(header: &str) -> bool {
+        Label::parse_header(header, false).as_str() == header
+    }
+
+    fn parse_header(header: &str, allows_final_remark: bool) -> Label<'static> {
         let header = header.trim();
         if let Some((name, unit)) = split_unit(header, "[", ']') {
             let (name, unit) = (name.trim_end(), unit.trim());
@@ -33,7 +43,7 @@ impl<'a> Label<'a> {
                 && !unit.starts_with("10^")
                 && !is_unit(unit);
             return match is_qualifier {
-                true => Label::from_header(&format!("{name} ({unit})")),
+                true => Label::parse_header(&format!("{name} ({unit})"), allows_final_remark),
                 false => Label::new(name, unit),
             };
         }
@@ -48,7 +58,8 @@ impl<'a> Label<'a> {
             return Label::new(&format!("{name} ({remark})"), unit);
         }
         // So it does in `Temp (°F) LGR S/N: 1001` and `Temp (°F) #1001`.
-        if let Some((start, remark)) = header.split_once(") ")
+        if allows_final_remark
+            && let Some((start, remark)) = header.split_once(") ")
             && remark.contains([':', '#'])
             && let Some((name, unit)) = start.rsplit_once('(')
             && !name.is_empty()

@@ -71,5 +71,5 @@ pub fn has_other_meaning(value: &Value) -> bool {
 /// Returns true for a header such as `temp [°C]`, which neither an import nor an upload stores as a
 /// label. An export quotes it, so without quotes it shows that another program wrote the file.
 pub fn has_spaced_unit(header: &str) -> bool {
-    header.contains(' ') && Label::from_header(header).as_str() != header
+    header.contains(' ') && !Label::is_stored_header(header)
 }

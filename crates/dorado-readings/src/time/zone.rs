@@ -53,6 +53,12 @@ const STANDARD_TIME_WORDS: &[&str] = &[
     "NORMALTID",
     "WINTER",
     "WINTERZEIT",
+    "WINTERTIJD",
+    "VINTERTID",
+    "HIVER",
+    "SOLARE",
+    "INVIERNO",
+    "ZIMOWY",
 ];
 
 /// Words with which a header that has `GMT` means another offset, as in `GMT Daylight Time`.

@@ -6,7 +6,7 @@ use super::{
     DecimalMark, HourFraction, ImportOptions,
     notation::ColumnProfile,
     profile::{DATE_ORDERS, FileProfile},
-    zone_columns::{ZoneStatement, list_zone_statements},
+    zone_columns::{ZoneStatement, find_qualified_zone, list_zone_statements},
 };
 
 /// A convention is `None` if the file leaves it open. That is an ambiguity if a cell depends on it.
@@ -25,6 +25,8 @@ pub struct ImportSchema {
     pub decimal_mark: Option<DecimalMark>,
     /// True if some column has zero-padded values with a quality code.
     pub has_padded_codes: bool,
+    /// True if the zone in the time's header is among `zone_statements`, and so replaces no `--time-zone`.
+    pub has_qualified_zone: bool,
     columns: Vec<ColumnSchema>,
 }
 
@@ -46,7 +48,13 @@ pub fn infer_schema(profile: &FileProfile, options: &ImportOptions) -> ImportSch
         profile.preamble.iter().chain(&profile.comments).flatten().chain(&profile.field_headers);
     let month_pattern = (profile.months.infer_pattern(&profile.time_headers, descriptions))
         .filter(|_| options.time.format == TimeFormat::Automatic);
+    let mut zone_statements =
+        list_zone_statements(&[&profile.preamble[..], &profile.comments].concat());
+    let qualified_zone = find_qualified_zone(&profile.time_headers.join("; "));
+    let has_qualified_zone = qualified_zone.is_some();
+    zone_statements.extend(qualified_zone);
     ImportSchema {
+        has_qualified_zone,
         month_pattern,
         date_order: options.time.date_order.or_else(|| infer_date_order(profile)),
         hour_fraction: options.hour_fraction.or_else(|| profile.hours.infer_fraction()),
@@ -55,7 +63,7 @@ pub fn infer_schema(profile: &FileProfile, options: &ImportOptions) -> ImportSch
             .day_columns
             .describe_ambiguity(&profile.time_headers, month_pattern))
         .filter(|_| options.time_columns.is_empty()),
-        zone_statements: list_zone_statements(&[&profile.preamble[..], &profile.comments].concat()),
+        zone_statements,
         separator: profile.separator,
         decimal_mark,
         has_padded_codes: profile.columns.iter().any(ColumnProfile::has_padded_codes),

@@ -86,7 +86,9 @@ impl<'a> TimeReader<'a> {
                 None
             }
             Some(HeaderZone::Label(label)) => Some(label),
-            None if let Some(zone) = find_named_zone(&layout.time_headers.join("; ")) => {
+            None if let Some(zone) = find_named_zone(&layout.time_headers.join("; "))
+                && !(self.schema.has_qualified_zone && self.options.time.time_zone.is_some()) =>
+            {
                 self.parser.time_zone = Some(zone);
                 None
             }
@@ -369,7 +371,7 @@ impl<'a> TimeReader<'a> {
         for ZoneStatement { name, values } in &self.schema.zone_statements {
             ensure!(
                 !values.iter().all(is_contradicted) || is_overridden() || !uses_zone(),
-                "time {}: {} in a comment or above the header is {}, but --time-zone has another offset: set \
+                "time {}: {} in the time's name, in a comment or above the header is {}, but --time-zone has another offset: set \
                  --time-zone to that zone; if it does not apply, set an offset and --time-column",
                 quote_text(text),
                 quote_text(name),
@@ -411,7 +413,13 @@ fn check_fractions(time: &str, hour: Option<&str>) -> anyhow::Result<()> {
                 && fraction.bytes().any(|digit| digit != b'0')
         })
     };
-    let mut date_parts = time.split(' ').next().unwrap_or_default().split(['-', '/']);
+    let first_word = time.split(' ').next().unwrap_or_default();
+    let has_spaces = first_word.len() <= 4 && first_word.bytes().all(|byte| byte.is_ascii_digit());
+    let date_parts = match has_spaces {
+        true => Vec::from_iter(time.split_whitespace().take(3)),
+        false => Vec::from_iter(first_word.split(['-', '/'])),
+    };
+    let mut date_parts = date_parts.into_iter();
     ensure!(
         !(date_parts.clone().any(has_fraction)
             && date_parts.clone().count() == 3

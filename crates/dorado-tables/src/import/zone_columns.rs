@@ -1,6 +1,6 @@
 //! Compares `--time-zone` with the zones that a file states in its fields and above its header.
 
-use dorado_readings::time::{TimeOptions, ZoneLabel, parse_time_zone};
+use dorado_readings::time::{HeaderZone, TimeOptions, ZoneLabel, find_named_zone, parse_time_zone};
 use jiff::{Timestamp, tz::Offset};
 
 use super::{headers::normalize_name, time_reader::is_zone, zone_prose::list_named_zones};
@@ -89,6 +89,20 @@ fn repeats_local_time(text: &str, offset: Offset, time: Timestamp) -> bool {
 pub struct ZoneStatement {
     pub name: String,
     pub values: Vec<String>,
+}
+
+/// Returns the zone that `header` names, if words follow that name. They may select other offsets.
+pub fn find_qualified_zone(header: &str) -> Option<ZoneStatement> {
+    let name = find_named_zone(header)
+        .filter(|_| HeaderZone::from_header(header).is_none())?
+        .iana_name()?
+        .to_owned();
+    let city = name.rsplit(['/', '_']).next()?.to_ascii_lowercase();
+    let lowercase = header.to_ascii_lowercase();
+    let rest = lowercase.rsplit_once(&city)?.1.split([')', ']', ';']).next()?;
+    let mut words = rest.split(|c: char| !c.is_alphabetic());
+    (words.any(|word| !["", "local", "time", "zone", "timezone"].contains(&word)))
+        .then(|| ZoneStatement { name: header.into(), values: vec![name] })
 }
 
 /// Returns the zones in `preamble`. A value follows its name in one cell, beside it or below it.

@@ -15,6 +15,9 @@ const ZONE_NAMES: &[(&[&str], &str)] = &[
          tiempo universal, hora universal, tempo universal, tempo universale, wereldtijd, universele tijd, \
          czas uniwersalny, světový čas, universell tid, всемирное время, всемирному времени, 世界时, 世界時",
     ),
+    (&["AEST", "AEDT"], "australian eastern"),
+    (&["ACST", "ACDT"], "australian central"),
+    (&["AWST"], "australian western"),
     (&["EST"], "eastern standard time, heure normale de l est"),
     (&["EDT"], "eastern daylight time, heure avancée de l est"),
     (&["EST", "EDT"], "eastern time, heure de l est"),
@@ -58,6 +61,23 @@ const LINKING_WORDS: &[&str] = &[
 ];
 /// A zone after one of these is not that of the times, as in `converted from UTC`.
 const RELATION_WORDS: &[&str] = &["not", "nicht", "from", "of", "behind", "than", "relative"];
+/// Words for daylight saving time, and those that join it with standard time, as in `summer and winter time`.
+const SUMMER_WORDS: &[&str] = &[
+    "summer",
+    "daylight",
+    "sommer-",
+    "sommerzeit",
+    "été",
+    "legale",
+    "verano",
+    "zomer-",
+    "zomertijd",
+    "sommar-",
+    "sommartid",
+    "letni",
+];
+const CONJUNCTIONS: &[&str] =
+    &["and", "or", "&", "und", "oder", "bzw", "et", "ou", "e", "o", "y", "en", "och", "i"];
 
 struct Word<'a> {
     text: &'a str,
@@ -86,7 +106,7 @@ pub fn list_named_zones(cells: &[String]) -> Vec<String> {
     zones
 }
 
-/// A place and its word for time are in one cell, unlike the names in `site,Berlin,time`.
+/// A place and its word for time are in one cell, unless each word is a cell, as in aligned text.
 fn list_zones_of_places(words: &[Word]) -> Vec<String> {
     let list_zones = |cell: &[Word]| {
         let texts = Vec::from_iter(cell.iter().map(|word| word.text));
@@ -97,7 +117,8 @@ fn list_zones_of_places(words: &[Word]) -> Vec<String> {
         let indices = (0..cell.len()).filter(applies);
         Vec::from_iter(indices.filter_map(|index| find_zone_of_place(&texts, index)))
     };
-    words.chunk_by(|_, next| !next.starts_cell).flat_map(list_zones).collect()
+    let is_aligned = words.iter().all(|word| word.starts_cell);
+    words.chunk_by(|_, next| is_aligned || !next.starts_cell).flat_map(list_zones).collect()
 }
 
 fn split_words(cell: &str) -> impl Iterator<Item = Word<'_>> {
@@ -146,6 +167,19 @@ fn describes_other_time(words: &[Word], index: usize) -> bool {
         || words.get(index + 1).is_some_and(|word| word.is_among(&["offset"]))
 }
 
+/// Returns true if a conjunction joins the name of standard time at `index` with one of daylight saving time.
+fn is_joined_with_summer_time(words: &[Word], index: usize) -> bool {
+    let is_joined = |neighbors: &mut dyn Iterator<Item = &Word>| {
+        let is_filler = |word: &&Word| {
+            word.is_among(&["time", "saving", "savings", "heure", "d", "hiver", "ora", "solare"])
+        };
+        let mut neighbors = neighbors.filter(|word| !is_filler(word));
+        neighbors.next().is_some_and(|word| word.is_among(CONJUNCTIONS))
+            && neighbors.next().is_some_and(|word| word.is_among(SUMMER_WORDS))
+    };
+    is_joined(&mut words[..index].iter().rev()) || is_joined(&mut words[index + 1..].iter())
+}
+
 /// Returns the zone that starts at the word `index`, or both of `CET/CEST`.
 fn parse_zones(words: &[Word], index: usize) -> Vec<String> {
     let text = words[index].text;
@@ -159,7 +193,11 @@ fn parse_zones(words: &[Word], index: usize) -> Vec<String> {
         }
     };
     if let Some((zones, _)) = ZONE_NAMES.iter().find(|(_, names)| names.split(", ").any(has_name)) {
-        return zones.iter().map(ToString::to_string).collect();
+        let is_other_name =
+            words[..index].last().is_some_and(|word| word.is_among(&["australian"]))
+                || words.get(index + 2).is_some_and(|word| word.is_among(&["series"]))
+                || *zones == [STANDARD_TIME] && is_joined_with_summer_time(words, index);
+        return zones.iter().filter(|_| !is_other_name).map(ToString::to_string).collect();
     }
     let following = Vec::from_iter(following.take(3));
     let is_utc = ["UTC", "GMT"].iter().any(|name| text.to_uppercase().starts_with(name));

@@ -105,6 +105,7 @@ fn fraction_of_a_date_and_unused_part_of_a_time_are_refused() {
         ("year;month;day;t\n2025;1;2,5;1\n", "has a fraction"),
         ("year,month,t\n2025,1.5,1\n", "has a fraction"),
         ("date,t\n2025-01-02.5,1\n", "has a fraction"),
+        ("date,t\n2025 01 13.5,1\n", "has a fraction"),
         ("year,month,day,hour,minute,t\n2025,1,2,9.75,10,1\n", "has a fraction"),
         ("YYYY,MM,DD,HH24,MI,t\n2025,01,02,09,30,1\n", "--time-column YYYY,MM,DD,HH24"),
         ("yyyy,mm,dd,hh,nn,t\n2025,01,02,09,30,1\n", "--time-column yyyy,mm,dd,hh,nn"),

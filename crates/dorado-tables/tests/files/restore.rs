@@ -431,3 +431,10 @@ fn empty_file_is_refused_unless_its_extension_is_json_lines() {
     assert_eq!(import_file(empty_gzip, ".jsonl.gz").unwrap(), ["file has no rows"]);
     assert_eq!(import_file(b"", ".ndjson").unwrap(), ["file has no rows"]);
 }
+
+/// Release d77054e3 has stored this header as a label, and exports it without quotes.
+#[test]
+fn export_of_an_earlier_release_keeps_a_label_that_import_now_splits() {
+    let contents = "station,time,Temp (°F) #1001\nhobo,2025-01-01T00:00:00.000Z,41.5\n";
+    assert_eq!(import_fields(contents, &ImportOptions::default()), ["Temp (°F) #1001:41.5"]);
+}

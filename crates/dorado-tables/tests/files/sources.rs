@@ -226,6 +226,9 @@ fn zone_in_prose_or_an_unnamed_cell_must_agree_with_the_flag() {
         ("# 时间均为北京时间", "+08:00"),
         ("# 時刻はJSTです", "+09:00"),
         ("# Times are Pacific Time", "-07:00"),
+        ("# All readings are in Sydney time", "+10:00"),
+        ("# Clock is on Australian Eastern Time", "+10:00"),
+        ("# Local standard time and no daylight saving", "+01:00"),
         ("Site 4,UTC,100 m", "UTC"),
         ("Site 4,-07:00,100 m", "-07:00"),
         ("Site 4,Asia/Tokyo,100 m", "+09:00"),
@@ -293,6 +296,10 @@ fn prose_that_agrees_or_states_no_zone_is_accepted() {
         "# Downloaded at 09:00 Sydney time",
         "# Converted from Tokyo time",
         "# Ora italiana",
+        "# Local time (summer and winter time)",
+        "# Ortszeit mit Sommer- und Winterzeit",
+        "# Heure d'hiver et heure d'été",
+        "# Mountain time series",
     ] {
         let contents = format!("{line}\ntime,t\n2026-07-15 12:00,1\n");
         let options = create_station_options("Europe/Berlin");

@@ -100,6 +100,18 @@ fn name_of_a_zone_in_the_header_of_the_time_applies() {
 }
 
 #[test]
+fn name_of_a_zone_before_other_words_replaces_no_flag() {
+    let import_header = |words, zone| {
+        import_time(format!("Date (Europe/Paris {words}),t\n2026-07-01 12:00,1\n"), zone)
+    };
+    for words in ["heure d'hiver", "wintertijd", "ora solare"] {
+        assert_eq!(import_header(words, "+01:00").as_deref(), Ok("11:00"), "{words}");
+    }
+    assert!(import_header("talviaika", "+01:00").unwrap_err().contains("another offset"));
+    assert_eq!(import_header("wall clock", "Europe/Paris").as_deref(), Ok("10:00"));
+}
+
+#[test]
 fn column_with_the_same_time_in_utc_must_agree_with_the_zone() {
     for (header, cells) in [
         ("observed", ["2026-07-14T11:00:00Z", "2026-07-14T12:00:20Z"]),
