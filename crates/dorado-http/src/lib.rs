@@ -128,7 +128,7 @@ impl Api {
         use RouteClass::*;
         let request_metrics = self.metrics.clone();
         let [metrics_uploads, diagnosis_uploads] = [(); 2].map(|()| self.upload_statistics.clone());
-        let [start_path, finish_path] = [(); 2].map(|()| self.upload_statistics.spool_path.clone());
+        let [start_uploads, finish_uploads] = [(); 2].map(|()| self.upload_statistics.clone());
         RouterBuilder::new(self)
             .add_route("get_value", Get, key_value::handle_get)
             .add_route("put_value", Put, key_value::handle_put)
@@ -174,11 +174,11 @@ impl Api {
                 diagnosis::handle_diagnosis(node, request, diagnosis_uploads.get_last_refusal())
             })
             .add_route("start_leave", Admin, move |node, request| {
-                leave::handle_start(node, request, start_path.clone())
+                leave::handle_start(node, request, start_uploads.clone())
             })
             .add_route("cancel_leave", Admin, leave::handle_cancel)
             .add_route("finish_leave", Admin, move |node, _| {
-                leave::handle_finish(node, finish_path.clone())
+                leave::handle_finish(node, finish_uploads.clone())
             })
             .finish()
             .merge(dashboard::create_router())

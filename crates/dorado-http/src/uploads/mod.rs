@@ -34,6 +34,7 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
+pub(crate) use self::spool::list_spooled_ids;
 pub use self::{
     forwarding::parse_forward_url,
     spool::{SpoolOptions, count_spooled_uploads},
@@ -275,12 +276,15 @@ impl Uploads {
         let deadline = Instant::now() + REALTIME_REPLY_TIMEOUT;
         let retry_period =
             if is_realtime { find_realtime_retry_period(form) } else { CONSOLE_RETRY_PERIOD };
-        let entry =
-            (self.last_uploads.find_undelivered_entry(&upload, &arrival, retry_period).await)
-                .unwrap_or_else(|| self.spool.add_upload(upload, retry_period));
+        let entry = self.last_uploads.find_undelivered_entry(&upload, &arrival, retry_period).await;
+        let Ok(spool_guard) = self.statistics.spool_lock.try_read() else {
+            return Err(Refusal::Unavailable("this peer is leaving the network".into()));
+        };
+        let entry = entry.unwrap_or_else(|| self.spool.add_upload(upload, retry_period));
         let delivery = (entry.upload.is_arrival_time)
             .then(|| self.last_uploads.track_upload(entry.clone(), arrival.clone()));
         let spool_result = self.spool.flush_entry(&entry).await;
+        drop(spool_guard);
         let write = self.spool.write_entry(&entry);
         let result = if is_realtime { timeout_at(deadline, write).await } else { Ok(write.await) };
         let retry_after_s = match &result {

@@ -64,6 +64,11 @@ pub struct SpoolOptions {
 
 /// Returns the number of unacknowledged uploads in the spool's file at `path`.
 pub fn count_spooled_uploads(path: &Path) -> io::Result<usize> {
+    list_spooled_ids(path).map(|ids| ids.len())
+}
+
+/// Returns the ids of those uploads.
+pub(crate) fn list_spooled_ids(path: &Path) -> io::Result<HashSet<u64>> {
     // The peer calls this beside its own spool, so it must not load the uploads again.
     read_records(path, |records| {
         let mut ids = HashSet::new();
@@ -74,7 +79,7 @@ pub fn count_spooled_uploads(path: &Path) -> io::Result<usize> {
                 Record::FormatVersion(_) | Record::Attempted { .. } => continue,
             };
         }
-        ids.len()
+        ids
     })
 }
 

@@ -18,6 +18,8 @@ pub struct UploadStatistics {
     last_refusal: Mutex<Option<(Instant, StatusCode, String)>>,
     /// The file of the uploads that are not stored yet, which a leave waits for.
     pub(crate) spool_path: Option<PathBuf>,
+    /// An upload holds a read lock until it is in that file. The end of a leave takes the write lock.
+    pub(crate) spool_lock: tokio::sync::RwLock<()>,
 }
 
 impl UploadStatistics {

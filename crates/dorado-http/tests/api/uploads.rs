@@ -2,12 +2,14 @@
 
 use std::{
     io::Write,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use dorado_client::{Client, ScanParameters, Timestamp};
 use dorado_http::{
-    SpoolOptions, count_spooled_uploads, count_undecided_uploads, get_undecided_path,
+    SpoolOptions, UploadStatistics, count_spooled_uploads, count_undecided_uploads,
+    get_undecided_path,
 };
 use dorado_net::{LoginRecord, Scope, StationLogin, StationLogins};
 use serde_json::json;
@@ -15,7 +17,7 @@ use tempfile::TempDir;
 use tokio::net::TcpListener;
 
 use crate::{
-    cluster::{Cluster, Peer, wait_until},
+    cluster::{API_TOKEN, Cluster, LONG_TIMEOUT, Peer, wait_until},
     raw_http::{Connection, send_request},
 };
 
@@ -690,6 +692,76 @@ fn format_spool(fixture: &Fixture, uploads: &[(&str, i64, u32)]) -> String {
         json!({"added": {"id": id, "upload": upload, "restore_rank": restore_rank}})
     });
     Vec::from_iter(records.map(format_spool_record)).join("\n")
+}
+
+#[tokio::test]
+async fn leave_waits_only_for_the_uploads_that_the_spool_has_at_its_request() {
+    let fixture = Fixture::start().await;
+    let path = fixture.directory.path().join("spool-2");
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(listener.local_addr().unwrap(), API_TOKEN).with_timeout(LONG_TIMEOUT);
+    let (node, statistics) =
+        (fixture.cluster.peers[0].node.clone(), UploadStatistics::for_spool(path.clone()));
+    tokio::spawn(dorado_http::serve_api(
+        listener,
+        node,
+        API_TOKEN.into(),
+        Default::default(),
+        statistics.into(),
+    ));
+    let records = format_spool(&fixture, &[("8812", 0, 1)]);
+    let mut record: serde_json::Value = serde_json::from_str(&records[16..]).unwrap();
+    let mut replace_upload = |id: u64| {
+        record["added"]["id"] = id.into();
+        std::fs::write(path.with_extension("new"), format_spool_record(record.clone())).unwrap();
+        std::fs::rename(path.with_extension("new"), &path).unwrap();
+    };
+    replace_upload(0);
+    assert_eq!(client.start_leave().await.unwrap_err().get_status(), Some(503));
+    let replace_uploads = async {
+        for id in 1.. {
+            replace_upload(id);
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        () = replace_uploads => {}
+        () = wait_until("the leave starts", async || client.start_leave().await.is_ok()) => {}
+    }
+}
+
+#[tokio::test]
+async fn peer_that_has_finished_its_leave_spools_no_upload() {
+    // Without a descriptor, a peer has nothing to hand off.
+    let (cluster, directory) = (Cluster::start_uninitialized(1).await, TempDir::new().unwrap());
+    let (logins, path) =
+        (StationLogins::new(directory.path().into()), directory.path().join("spool"));
+    let login = StationLogin::Password { station: "8812", password: "correct horse" };
+    let record =
+        LoginRecord::new(login, cluster.root_key.issue_credential(Scope::Station("8812".into())));
+    std::fs::write(logins.get_record_path(login), record.to_text()).unwrap();
+    let (api, uploads) = (
+        TcpListener::bind("127.0.0.1:0").await.unwrap(),
+        TcpListener::bind("127.0.0.1:0").await.unwrap(),
+    );
+    let [client, console] = [&api, &uploads].map(|listener| {
+        Client::new(listener.local_addr().unwrap(), API_TOKEN).with_timeout(LONG_TIMEOUT)
+    });
+    let (node, statistics) =
+        (&cluster.peers[0].node, Arc::new(UploadStatistics::for_spool(path.clone())));
+    tokio::spawn(dorado_http::serve_api(
+        api,
+        node.clone(),
+        API_TOKEN.into(),
+        Default::default(),
+        statistics.clone(),
+    ));
+    let options = SpoolOptions { path: path.clone(), max_disk_bytes: 24_000 };
+    tokio::spawn(dorado_http::serve_uploads(uploads, node.clone(), logins, options, 0, statistics));
+    client.start_leave().await.unwrap();
+    client.finish_leave().await.unwrap();
+    assert_eq!(send_request(&console, UNTIMED_UPDATE, "").await.status, 503);
+    assert_eq!(count_spooled_uploads(&path).unwrap(), 0);
 }
 
 #[tokio::test]

@@ -23,8 +23,11 @@ fn check_refusal(results: WriteResults) -> Result<WriteResults, RequestError> {
     let is_refusal = |result: &Result<_, _>| {
         matches!(result, Err(RequestError::Overloaded(_) | RequestError::Forbidden(_)))
     };
-    match results.first() {
-        Some(Err(error)) if results.iter().all(is_refusal) => Err(error.clone()),
+    // Beside an overload, a 403 would say that no write can succeed.
+    let mut errors = results.iter().filter_map(|result| result.as_ref().err());
+    let overload = errors.clone().find(|error| matches!(error, RequestError::Overloaded(_)));
+    match overload.or_else(|| errors.next()) {
+        Some(error) if results.iter().all(is_refusal) => Err(error.clone()),
         _ => Ok(results),
     }
 }
