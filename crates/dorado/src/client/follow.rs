@@ -155,12 +155,16 @@ impl Follower {
         let (mut query, mut next_listing_time) = (self.query.clone(), Instant::now());
         loop {
             let (start_time, recent_start) = (Instant::now(), Timestamp::now() - RECENT_DURATION);
-            if let Some(query) = &latest_query
-                && check_answer(self.print_new_rows(query).await)?
-            {
-                latest_query = None;
+            if let Some(query) = &latest_query {
+                // Only the other question leaves these out, as one may be the latest of a station in a gap.
+                self.known_rows.retain(|id| !earlier_rows.contains(id));
+                let is_complete = check_answer(self.print_new_rows(query).await)?;
+                earlier_rows.retain(|id| self.known_rows.insert(*id));
+                if is_complete {
+                    latest_query = None;
+                    earlier_rows.clear();
+                }
             }
-            self.known_rows.append(&mut earlier_rows);
             let is_complete = check_answer(self.print_new_rows(&query).await)?;
             // A question keeps its start until it has been answered completely.
             if is_complete {

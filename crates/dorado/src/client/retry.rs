@@ -171,6 +171,16 @@ impl RetryingClient {
         let client = self.get_client();
         let results = match client.write_conditional_batch(writes).await {
             Ok(results) => results,
+            // A credential that may write nothing is refused an empty batch too.
+            Err(error)
+                if is_forbidden(&error)
+                    && !client
+                        .write_conditional_batch(&[])
+                        .await
+                        .is_err_and(|other| is_forbidden(&other)) =>
+            {
+                return Box::pin(self.attempt_each_station(writes, is_repeated, error)).await;
+            }
             Err(error) => {
                 let failure = WriteFailure::Error(error.get_class(), error.to_string());
                 return vec![Some(failure); writes.len()];
@@ -187,6 +197,35 @@ impl RetryingClient {
             })
         }))
     }
+
+    /// Finds the writes for which their batch got `error`. One key of another station fails a whole batch.
+    async fn attempt_each_station(
+        &self,
+        writes: &[&ConditionalWrite],
+        is_repeated: bool,
+        error: ClientError,
+    ) -> Vec<Option<WriteFailure>> {
+        // A key of the registry starts with `/`, and is a group of its own.
+        let groups = Vec::from_iter(writes.chunk_by(|left, right| {
+            let end = left.write.key.find('/').filter(|index| *index > 0);
+            end.is_some_and(|end| right.write.key.starts_with(&left.write.key[..=end]))
+        }));
+        if groups.len() <= 1 {
+            return vec![
+                Some(WriteFailure::Error(ErrorClass::SkipRow, error.to_string()));
+                writes.len()
+            ];
+        }
+        let mut failures = Vec::new();
+        for group in groups {
+            failures.extend(self.attempt_batch(group, is_repeated).await);
+        }
+        failures
+    }
+}
+
+fn is_forbidden(error: &ClientError) -> bool {
+    matches!(error, ClientError::Api { code, .. } if code == "forbidden")
 }
 
 /// Repeats `send_request` while the peer sheds it. Such a peer is serving other requests, and has not failed.

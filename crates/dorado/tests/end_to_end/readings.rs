@@ -1,10 +1,23 @@
 //! Import, export, the list of stations and deletion by range, against a real cluster.
 
-use std::{fmt::Write, fs, time::Duration};
+use std::{
+    fmt::Write,
+    fs,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use dorado_client::{ScanParameters, Timestamp};
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+};
 
 use crate::harness::*;
 
@@ -248,6 +261,79 @@ async fn follow_prints_each_reading_that_is_stored_after_its_first_answer() {
         }
         let expected_count = late_ages_s.len() + if flags == "--latest" { 1 } else { 2 };
         assert_eq!(follower.read_text().matches("age").count(), expected_count);
+    }
+}
+
+/// Forwards connections to `address`, but closes that of the first request for the latest readings.
+async fn fail_first_latest_question(listener: TcpListener, address: SocketAddr) {
+    let has_failed = Arc::new(AtomicBool::new(false));
+    while let Ok((mut client, _)) = listener.accept().await {
+        let has_failed = has_failed.clone();
+        tokio::spawn(async move {
+            let mut peer = TcpStream::connect(address).await?;
+            let ((mut requests, mut output), (mut responses, mut input)) =
+                (client.split(), peer.split());
+            let forward_requests = async {
+                let mut buffer = [0; 4096];
+                while let length @ 1.. = requests.read(&mut buffer).await?
+                    && (!String::from_utf8_lossy(&buffer[..length]).contains("latest=")
+                        || has_failed.swap(true, Relaxed))
+                {
+                    input.write_all(&buffer[..length]).await?;
+                }
+                Ok(0)
+            };
+            tokio::select! {
+                result = forward_requests => result,
+                result = tokio::io::copy(&mut responses, &mut output) => result,
+            }
+        });
+    }
+}
+
+#[tokio::test]
+async fn follow_prints_the_latest_reading_although_its_first_question_fails() {
+    let cluster = Cluster::start(14, "").await;
+    let create_record = |age_s| {
+        let key = format!("a/{:.3}", Timestamp::now() - Duration::from_secs(age_s));
+        (key, format!(r#"{{"$v":1,"age":{age_s}}}"#).into())
+    };
+    write_records(&cluster.create_client(0), &Records::from_iter([900, 600].map(create_record)))
+        .await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let flags =
+        format!("--api {} --token-file cluster/network/api-token", listener.local_addr().unwrap());
+    tokio::spawn(fail_first_latest_question(listener, cluster.get_api_address(0)));
+    let mut follower = cluster.spawn_dorado(&format!("readings --follow --latest {flags}"));
+    follower.wait_for_text(r#""age":600"#).await;
+    write_records(&cluster.create_client(0), &Records::from_iter([create_record(100)])).await;
+    follower.wait_for_text(r#""age":100"#).await;
+    assert_eq!(follower.read_text().matches(r#""age""#).count(), 2);
+}
+
+#[tokio::test]
+async fn import_rejects_only_the_rows_that_its_credential_may_not_write() {
+    let cluster = Cluster::start(14, "").await;
+    let rows = ["a", "b", "c"].map(|station| format!("{station},2025-01-01T00:00Z,1.5\n"));
+    fs::write(cluster.get_path("input.csv"), format!("station,time,t\n{}", rows.concat())).unwrap();
+    let arguments = format!(
+        "import input.csv --timeout-ms 60000 --token-file token --api {}",
+        cluster.get_api_address(0)
+    );
+    for (flag, expected_counts) in
+        [("--reader", [0, 0]), ("--station b", [1, 2]), ("--station b", [0, 2])]
+    {
+        let command = format!("credential {flag} --cluster cluster");
+        fs::write(cluster.get_path("token"), cluster.run_dorado(&command).await.assert_success())
+            .unwrap();
+        let output = cluster.run_dorado(&arguments).await;
+        let counts: Value = serde_json::from_slice(&output.stdout).expect(&output.stderr);
+        assert_eq!(
+            [&counts["written_count"], &counts["rejected_count"]],
+            expected_counts.map(Value::from).each_ref(),
+            "{}",
+            output.stderr
+        );
     }
 }
 
