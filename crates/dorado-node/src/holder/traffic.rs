@@ -3,15 +3,14 @@
 use std::time::Duration;
 
 use dorado_core::{
-    Activity, HashInterval, KeyInterval, Rectangle,
+    HashInterval, KeyInterval, Rectangle,
     hotspot::PeerTraffic,
     quorum::DATA_FRAGMENT_COUNT,
-    range_map::Piece,
     traffic::{MIN_BATCH_WRITES, TrafficMeter},
 };
 use dorado_runtime::Instant;
 
-use super::{Holder, regions::HeldRegion};
+use super::Holder;
 use crate::rpc::messages::{ProbeTraffic, StoreFragments, StoredFragment, TrafficReply};
 
 const MAX_RESERVATION_COUNT: usize = 64;
@@ -101,22 +100,7 @@ impl Holder {
     }
 
     pub fn get_traffic(&self) -> PeerTraffic {
-        let mut hot_slots: Vec<Rectangle> = Vec::new();
-        let state = self.regions.state.read();
-        let is_hot = |piece: &&Piece<HeldRegion>| {
-            piece.value.slot_index.is_some()
-                && piece.value.region.descriptor.activity != Activity::Cold
-        };
-        let (whole, partial): (Vec<_>, Vec<_>) =
-            state.regions.iter().filter(is_hot).partition(|piece| piece.is_whole());
-        hot_slots.extend(whole.iter().map(|piece| piece.rectangle.clone()));
-        // The rest of a range that has split is not one more, if its hot child is known.
-        for rectangle in partial.iter().map(|piece| piece.value.region.descriptor.get_rectangle()) {
-            if !hot_slots.iter().any(|counted| counted.overlaps(&rectangle)) {
-                hot_slots.push(rectangle);
-            }
-        }
-        drop(state);
+        let hot_slots = self.regions.list_hot_slots();
         let load = self
             .convert_to_load(self.access_meter(|meter| meter.get_last_bytes(&Rectangle::default())))
             as u64;

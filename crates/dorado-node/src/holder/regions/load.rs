@@ -1,9 +1,9 @@
 //! What this peer stores and what is being written to it.
 
-use std::sync::atomic::Ordering;
+use std::sync::{Arc, atomic::Ordering};
 
 use dorado_core::{
-    Entry, Key, KeyInterval,
+    Activity, Entry, Key, KeyInterval, Rectangle,
     load::RecentWrite,
     placement::{estimate_entry_bytes, estimate_key_bytes, estimate_slot_bytes},
     quorum::DATA_FRAGMENT_COUNT,
@@ -12,10 +12,10 @@ use dorado_core::{
     row::RegionSummary,
 };
 
-use super::{HeldRegion, RegionStore};
+use super::{HeldRegion, RegionState, RegionStore, state_lock::DerivedCache};
 
 /// Sums over all regions.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct StoreTotals {
     /// The rows of all but the spares.
     pub summary: RegionSummary,
@@ -31,13 +31,19 @@ pub struct StoreTotals {
     pub spare_fragment_bytes: u64,
 }
 
-impl RegionStore {
-    pub fn get_totals(&self) -> StoreTotals {
-        let state = self.state.read();
-        // Rows outside `state.regions` count as one region, so that a leave waits for them.
-        let region_count = (state.has_orphaned_rows || state.is_load_incomplete).into();
+/// Each survey of one range reports values of all regions. Without these caches, a round of surveys takes quadratic time.
+#[derive(Default)]
+pub(super) struct LoadCaches {
+    totals: DerivedCache<StoreTotals>,
+    hot_slots: DerivedCache<Arc<[Rectangle]>>,
+}
+
+impl RegionState {
+    fn compute_totals(&self) -> StoreTotals {
+        // Rows outside `regions` count as one region, so that a leave waits for them.
+        let region_count = (self.has_orphaned_rows || self.is_load_incomplete).into();
         let mut totals = StoreTotals { region_count, ..StoreTotals::default() };
-        for Piece { value: held, .. } in state.regions.iter() {
+        for Piece { value: held, .. } in self.regions.iter() {
             if held.spare_index.is_some() {
                 totals.spare_count += 1;
                 totals.spare_load_bytes += estimate_slot_bytes(&held.summary);
@@ -61,6 +67,34 @@ impl RegionStore {
             };
         }
         totals
+    }
+
+    fn find_hot_slots(&self) -> Arc<[Rectangle]> {
+        let is_hot = |piece: &&Piece<HeldRegion>| {
+            piece.value.slot_index.is_some()
+                && piece.value.region.descriptor.activity != Activity::Cold
+        };
+        let (whole, partial): (Vec<_>, Vec<_>) =
+            self.regions.iter().filter(is_hot).partition(|piece| piece.is_whole());
+        let mut hot_slots: Vec<_> = whole.iter().map(|piece| piece.rectangle.clone()).collect();
+        // The rest of a range that has split is not one more, if its hot child is known.
+        for rectangle in partial.iter().map(|piece| piece.value.region.descriptor.get_rectangle()) {
+            if !hot_slots.iter().any(|counted| counted.overlaps(&rectangle)) {
+                hot_slots.push(rectangle);
+            }
+        }
+        hot_slots.into()
+    }
+}
+
+impl RegionStore {
+    pub fn get_totals(&self) -> StoreTotals {
+        self.state.derive_value(&self.caches.totals, RegionState::compute_totals)
+    }
+
+    /// Returns the rectangles of the slots whose ranges are not cold.
+    pub fn list_hot_slots(&self) -> Arc<[Rectangle]> {
+        self.state.derive_value(&self.caches.hot_slots, RegionState::find_hot_slots)
     }
 
     /// Records that the totals of `held` become `summary`. Sync, spares and handoffs do not count,

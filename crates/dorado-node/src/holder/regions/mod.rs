@@ -179,6 +179,7 @@ pub struct RegionStore {
     /// The archives that other peers have stored since this one began to leave.
     handed_off_archives: Mutex<Vec<dorado_core::archive::Archive>>,
     pub(in crate::holder) state: state_lock::StateLock<RegionState>,
+    caches: load::LoadCaches,
     write_history: Mutex<WriteHistory>,
     growth_bytes: std::sync::atomic::AtomicI64,
     /// It is locked after `state`.

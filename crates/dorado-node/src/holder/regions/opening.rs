@@ -98,6 +98,7 @@ impl RegionStore {
             state: Default::default(),
             changed_keys: Default::default(),
             spare_backlog: Default::default(),
+            caches: Default::default(),
             write_history: Default::default(),
             growth_bytes: Default::default(),
             failure_signal: Default::default(),
