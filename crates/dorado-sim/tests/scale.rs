@@ -54,3 +54,15 @@ fn lookups_take_two_hops_in_bounded_tables_under_churn() {
     let cold_median = report.periods[0].cold_scans.get_percentile(50).unwrap();
     assert!(cold_median > Duration::from_millis(80) * 9, "{report}");
 }
+
+/// The uplinks of the holders and the readers would allow about 1.5 s.
+#[test]
+#[should_panic(expected = "the crowd's scans take")]
+fn first_scans_of_a_sudden_crowd_end_within_two_seconds() {
+    let report = run_with_flags(
+        "--peers 200 --stations 4 --profile large --load 0.01 --crowd-scan-rate 425 --warmup 1s \
+         --duration 400ms --recovery 0s --threads 1",
+    );
+    let latency = report.periods[0].top_station_scans.get_percentile(99).unwrap();
+    assert!(latency <= Duration::from_secs(2), "the crowd's scans take {latency:?}: {report}");
+}

@@ -120,7 +120,7 @@ fn full_network_keeps_its_values_while_its_peers_depart_one_by_one() {
 }
 
 /// Counts the slots that have passed from one peer to another, in all epochs so far.
-fn count_moves(cluster: &Cluster) -> usize {
+pub fn count_moves(cluster: &Cluster) -> usize {
     let count_entries = |range: &Arc<Descriptor>| {
         range.slots.iter().filter(|slot| slot.entry_epoch == range.epoch).count()
     };
