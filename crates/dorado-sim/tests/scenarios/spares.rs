@@ -357,3 +357,23 @@ fn spare_keeps_the_new_rows_of_an_update_that_an_epoch_has_overtaken() {
         assert!(cluster.wait_until(12 * FAILURE_TIMEOUT, has_row).await, "the row was dropped");
     });
 }
+
+/// A caller whose routing table lacks the spare has only the address in the descriptor.
+#[test]
+#[should_panic(expected = "the descriptor has the earlier address of a spare")]
+fn descriptor_gets_the_new_address_of_a_spare() {
+    run_with_spares(KEY_COUNT, VALUE_BYTES, async |cluster, _| {
+        let spares: Vec<_> = (0..4).map(|index| list_spares(cluster, index)[0]).collect();
+        spares.iter().for_each(|&spare| cluster.crash_peer(spare, CrashKind::Kill));
+        let spares: Vec<_> = spares.into_iter().map(|spare| cluster.move_peer(spare)).collect();
+        cluster.sleep(150 * FAILURE_TIMEOUT).await;
+        for expected in spares.iter().map(|&spare| cluster.get_contact(spare)) {
+            let descriptor = get_descriptor(cluster);
+            let listed = descriptor.list_members().find(|member| member.id == expected.id);
+            assert!(
+                listed.is_none_or(|listed| listed == expected),
+                "the descriptor has the earlier address of a spare"
+            );
+        }
+    });
+}
