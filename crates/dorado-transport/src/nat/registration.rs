@@ -1,6 +1,10 @@
 //! Keeps a relay for a peer that others cannot dial, and counts the clients of a relay.
 
-use std::{net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
 use dorado_core::{Contact, PeerId};
 use dorado_net::{CallError, Reachability};
@@ -165,15 +169,30 @@ pub(super) async fn run_registration(
     }
 }
 
-/// Asks up to `comparison_count` random relays, and registers with the first that beats `offer`.
+/// Returns false for an IPv6 `address` if this peer listens on IPv4. Peers without IPv6 could not reach it there.
+pub(super) fn is_suitable_relay(shared: &Shared, address: SocketAddr) -> bool {
+    shared.nat.listen_address.is_ipv6() || address.ip().to_canonical().is_ipv4()
+}
+
+/// Registers with `relay` if it beats `offer`, and returns its reply if its advertised address is suitable.
+async fn try_other_relay(
+    shared: &Arc<Shared>,
+    relay: Contact,
+    offer: Option<RelayOffer>,
+) -> Option<RegisterReply> {
+    let reply = send_registration(shared, relay, offer, false).await.ok()?;
+    is_suitable_relay(shared, reply.relay_address).then_some(reply)
+}
+
+/// Asks up to `comparison_count` random relays, and registers with the first that beats `offer`, if there is one.
 async fn find_better_relay(
     shared: &Arc<Shared>,
     relay: Contact,
-    offer: RelayOffer,
+    offer: Option<RelayOffer>,
     comparison_count: usize,
 ) -> Option<(Contact, RegisterReply)> {
     for other in list_other_relays(shared, relay.id).into_iter().take(comparison_count) {
-        if let Ok(reply) = send_registration(shared, other, Some(offer), false).await {
+        if let Some(reply) = try_other_relay(shared, other, offer).await {
             return Some((other, reply));
         }
     }
@@ -184,7 +203,7 @@ async fn find_better_relay(
 async fn leave_slow_relay(shared: &Arc<Shared>, relay: Contact) -> (Contact, RegisterReply) {
     loop {
         let other = find_faster_relay(shared, relay.id).await;
-        if let Ok(reply) = send_registration(shared, other, None, false).await {
+        if let Some(reply) = try_other_relay(shared, other, None).await {
             tracing::info!(address = %relay.address, "leaving a relay whose answers are late");
             shared.nat.slow_relays.lock().record_relay(relay.id);
             return (other, reply);
@@ -218,7 +237,8 @@ pub(super) async fn keep_relay(shared: &Arc<Shared>, mut relay: Contact) -> Call
             shared.pool.lock().ping_quic_connections();
         }
         let renewal = send_registration(shared, relay, None, true);
-        let comparison = find_better_relay(shared, relay, reply.offer, comparison_count);
+        let offer = is_suitable_relay(shared, reply.relay_address).then_some(reply.offer);
+        let comparison = find_better_relay(shared, relay, offer, comparison_count);
         let better_relay = tokio::select! {
             renewed = renewal => Err(renewed),
             Some(better_relay) = comparison => Ok(better_relay),

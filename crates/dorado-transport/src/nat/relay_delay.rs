@@ -11,7 +11,10 @@ use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::service::{Request, call_connection};
+use super::{
+    registration::is_suitable_relay,
+    service::{Request, call_connection},
+};
 use crate::transport::Shared;
 
 /// An answer is late if it takes this much longer than the shortest round trip of its connection.
@@ -49,6 +52,7 @@ impl SlowRelays {
 /// Returns the relays to which a client of `relay` may move, in random order.
 pub(super) fn list_other_relays(shared: &Shared, relay: PeerId) -> Vec<Contact> {
     let mut others = shared.pool.lock().list_listeners(&[]);
+    others.retain(|other| is_suitable_relay(shared, other.address));
     let slow_relays = shared.nat.slow_relays.lock();
     others.retain(|other| other.id != relay && !slow_relays.is_avoided(other.id));
     others.shuffle(&mut rand::rng());

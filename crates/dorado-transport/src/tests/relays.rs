@@ -82,6 +82,18 @@ async fn client_leaves_a_withdrawn_relay_for_a_slower_one() {
 }
 
 #[tokio::test]
+async fn ipv4_client_leaves_a_relay_with_an_ipv6_address_for_a_slower_one() {
+    // No peer dials that address.
+    let advertised_address = Some("[2001:db8::1]:7400".parse().unwrap());
+    let options = TransportOptions { advertised_address, ..create_options(LONG_TIMEOUT) };
+    let (ipv6_relay, slow_relay) = (TestPeer::start_with(options).await, start_relay(1).await);
+    let client = TestPeer::start().await;
+    client.assert_echo(slow_relay.destination).await;
+    crate::nat::start_registration(client.get_shared(), ipv6_relay.destination);
+    wait_for_relay(&client, &slow_relay).await;
+}
+
+#[tokio::test]
 async fn path_is_direct_once_a_hole_is_punched() {
     let relay = start_relay(20).await;
     let (caller, callee) = (start_client(&relay).await, start_client(&relay).await);
