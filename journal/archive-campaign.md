@@ -28,5 +28,5 @@ groups and 31 rounds of writes. The excused case occurred in 5 runs.
 Each run has one range and one loss, and a seed does not fix the timing: an earlier campaign had passed seeds 1 and 4 with that bug.
 
 A tester's driver has two losses of many ranges. Of three runs, one ended with 2 keys absent although every peer had returned. Their range had kept its quorum, and
-`close-loss --force` had deleted them as unavailable. Only a new generation creates archives, so the returning holders adopted the tombstones. That is open, and no fix was tried.
+`close-loss --force` had deleted them as unavailable. Only a new generation creates archives, so the returning holders adopted the tombstones. That is [open](closure-without-a-generation.md).
 `value_that_a_closure_has_given_up_without_a_new_generation_returns_with_its_holders` is expected to fail.

@@ -45,3 +45,5 @@ One sample is a key that is no reading, if there is any, because that never expi
 The first run after an upgrade still has nothing to compare.
 
 **Tests.** `mirror_keeps_its_rows_after_an_initialization_in_which_its_sampled_keys_have_expired` and `upgraded_mirror_keeps_its_rows_after_an_initialization_of_the_same_peers`. Both failed before the fix.
+
+An independent tester (a model) also read that an incomplete scan of a sampled key passed for one without an expiry. That key now counts as unreadable. No test shows that race.

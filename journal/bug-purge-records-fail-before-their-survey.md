@@ -26,6 +26,6 @@ revived the deleted key.
 | A survey at each change of the holders | It would still race with the next failure. |
 | Copying only a span | Each move of a slot would turn the late values between two deleted keys into conflicts. |
 
-**Cost.** In a range that has had a loss and a purge since, such a Sync also reads the entries of one peer's archives. No message or format has changed.
+**Cost.** In a range whose loss is closed, such a Sync takes one more round trip. After a purge it also reads the entries of one peer's archives. No message or format has changed.
 
 **Tests.** `span_of_purged_tombstones_outlasts_holders_that_are_emptied_as_fast_as_they_sync`, and `purged_tombstones_outlast_holders_that_are_emptied_as_fast_as_they_sync`, which failed on 2 of 7 seeds before the fix.

@@ -146,6 +146,10 @@ That was examined again, and not built:
 
 A [third reviewer](review-after-the-fixes-of-limits.md#two-declarations-with-skewed-clocks-the-added-argument-is-refuted) refuted the second point: the operator knows which declaration came first. So the proof holds only until the groups meet, and the refusal remains to be built.
 
+It was designed once more, and no code was written. The parent needs no field in the descriptor, because the new holders' empty archive already names it. But a get consults no archive, so the keys
+that both groups wrote would need a new state in their registers, which some peer must write when the groups meet. And that state would refuse A's keys too, which is the common case with right clocks.
+The age of each declaration by its own group's clocks would order A and B correctly if no clock was set in between. It cannot be used, because the higher number has fenced the other group by then.
+
 The write of the lower generation is not lost: `write_in_a_generation_of_an_earlier_time_stays_exportable`.
 
 ## A replayed upload

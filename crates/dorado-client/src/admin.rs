@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, net::SocketAddr};
 
 use bytes::Bytes;
-use hyper::Method;
+use hyper::{Method, header::CONTENT_TYPE};
 use serde::{
     Deserialize, Serialize,
     de::{DeserializeOwned, IgnoredAny},
@@ -156,8 +156,23 @@ impl Client {
         descriptor: &[u8],
         signature: &[u8],
     ) -> Result<(), ClientError> {
-        let body = SignedDescriptor { descriptor: descriptor.into(), signature: signature.into() };
-        self.post_json("/v1/admin/descriptor", &body).await.map(|IgnoredAny| ())
+        let signed =
+            SignedDescriptor { descriptor: descriptor.into(), signature: signature.into() };
+        self.install_generation(&signed, None).await
+    }
+
+    /// Does the same, and names the encoded generations that are `superseded`, in case no peer knows them.
+    pub async fn install_generation(
+        &self,
+        signed: &SignedDescriptor,
+        superseded: Option<&[u8]>,
+    ) -> Result<(), ClientError> {
+        let text = superseded.map(|encoded| base64_simd::URL_SAFE_NO_PAD.encode_to_string(encoded));
+        let query = Vec::from_iter(text.map(|text| ("superseded", text)));
+        let request = (self.build_request(Method::POST, "/v1/admin/descriptor", &query))
+            .header(CONTENT_TYPE, "application/json");
+        let body = serde_json::to_vec(signed).expect("the body has no map");
+        self.fetch_json(request, body.into()).await.map(|IgnoredAny| ())
     }
 
     /// Returns the peer-to-peer addresses of the peer and of a few other live ones.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use dorado_core::{Descriptor, Key, KeyInterval, Version, loss::ClosedLoss};
+use dorado_core::{Descriptor, Key, KeyInterval, Rectangle, Version, loss::ClosedLoss};
 use dorado_net::{Scope, Subject};
 
 use crate::{
@@ -205,6 +205,18 @@ impl Node {
         timeout: Duration,
     ) -> Result<(), RequestError> {
         self.start_recovery(timeout).check_installation(descriptor, signature).await
+    }
+
+    /// Tells the holders of the signed `descriptor` the last generation of each of its `parts`, which no running
+    /// peer may know. A merge then confirms no earlier write without the holders of that generation.
+    pub async fn record_saved_generations(
+        &self,
+        descriptor: &[u8],
+        signature: &[u8],
+        parts: Vec<(u32, Rectangle)>,
+        timeout: Duration,
+    ) -> Result<(), RequestError> {
+        self.start_recovery(timeout).record_saved_generations(descriptor, signature, parts).await
     }
 
     /// Delivers a descriptor that the root key signed to its holders. Repeating it is harmless.

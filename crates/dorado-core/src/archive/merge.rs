@@ -71,6 +71,12 @@ impl ArchivedKey<'_> {
         let entries = self.list_replicas(generation).filter_map(|replica| replica.entry);
         let highest = select_last_entry(generation, entries)
             .filter(|_| !self.is_absent_on_holders(generation));
+        // Any later delete has a row or a span on the holders, so the absence of the key on a spare shows none.
+        if highest.is_some_and(|entry| entry.get_origin() == Origin::Closure)
+            && !self.list_replicas(generation).any(|replica| replica.may_be_purged)
+        {
+            return highest;
+        }
         let counter = (self.list_replicas(generation))
             .filter(|replica| replica.entry.is_none() && !self.is_released(replica))
             .map(|replica| replica.settled_counter)
@@ -117,11 +123,23 @@ impl ArchivedKey<'_> {
         self.current.or_else(|| purged().filter(|entry| entry.is_tombstone))
     }
 
+    /// Does the same, or else returns the last stored write of the superseded generations after `generation`.
+    fn find_later_write(&self, generation: u32) -> Option<Entry> {
+        let later_generations = generation + 1..self.descriptor.get_generation();
+        let generations = self.replicas.iter().map(|replica| replica.generation);
+        self.find_current_write().or_else(|| {
+            (BTreeSet::from_iter(generations.filter(|x| later_generations.contains(x))).into_iter())
+                .rev()
+                .filter_map(|later| self.find_last_write(later))
+                .find(|entry| entry.version.write_id != IMPLIED_WRITE_ID)
+        })
+    }
+
     /// Returns true if the range has received the last write of `generation`, so that any remaining row is
     /// an outdated copy. A closure may have deleted that write again, and an import may have replaced its tombstone.
     fn is_exhausted(&self, generation: u32) -> bool {
         self.collect_evidence(generation, |replica| self.is_released(replica)).has_quorum()
-            && match self.find_current_write().map(|entry| entry.get_origin()) {
+            && match self.find_later_write(generation).map(|entry| entry.get_origin()) {
                 Some(Origin::Closure) => false,
                 Some(Origin::Backup) => !self.has_holder_quorum(generation),
                 _ => true,
@@ -231,9 +249,14 @@ impl ArchivedKey<'_> {
         let last_writes = (generations.range(..self.descriptor.get_generation()))
             .filter(|generation| !self.is_exhausted(**generation))
             .filter_map(|&generation| Some((generation, self.find_last_write(generation)?)));
-        last_writes.reduce(
-            |earlier, later| if self.supersedes(earlier, later.1) { earlier } else { later },
-        )
+        last_writes.reduce(|earlier, later| {
+            // The merge that has made a copy has released most rows of its original.
+            let is_confirmed_copy = !later.1.is_tombstone
+                && get_value_hash(earlier.1) == get_value_hash(later.1)
+                && !self.is_confirmed(earlier.0)
+                && self.is_confirmed(later.0);
+            if self.supersedes(earlier, later.1) && !is_confirmed_copy { earlier } else { later }
+        })
     }
 
     /// Returns the same, if it is later than the current write.
@@ -343,7 +366,7 @@ impl ArchivedKey<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Contact, Incarnation, PeerId, Rectangle};
+    use crate::{Contact, Incarnation, KeyInterval, PeerId, Rectangle, archive::Archive};
 
     #[test]
     fn value_is_not_merged_into_the_span_of_purged_tombstones() {
@@ -444,6 +467,53 @@ mod tests {
             let replicas = [holders, create_replica(0, None, Some(2)), merged];
             assert_eq!(plan_acceptance(&replicas, accepted, 2), expected);
         }
+    }
+
+    /// The first holders are survivors of an acceptance. The others have purged the key's tombstone.
+    #[test]
+    fn repaired_copy_hides_no_delete_that_its_sources_imply() {
+        let holder = (Contact { id: PeerId([0; 16]), address: ([0; 4], 0).into() }, Incarnation(1));
+        let first = Descriptor::new_first([holder; 14]);
+        let accepted = Some(create_value(1, Origin::Client, b"outdated"));
+        for (survivor_count, holder_count) in [(2, 14), (3, 6), (6, 14)] {
+            let create_archive = |index| Archive {
+                evidence: HolderEvidence::new(&first, Some((index, 1))),
+                released: (index < survivor_count).then_some((KeyInterval::default(), 1)),
+                settled_counter: if index < survivor_count { 0 } else { 5 },
+                ..Archive::default()
+            };
+            let archives = Vec::from_iter((0..holder_count).map(create_archive));
+            let copy = Archive::default().unite_sources(&Vec::from_iter(&archives));
+            let plan_step = |archives: &[&[Archive]]| {
+                let archives = archives.iter().copied().flatten();
+                let replicas = archives.map(|archive| archive.create_replica(&"key".into(), None));
+                plan_acceptance(&Vec::from_iter(replicas), accepted, 1)
+            };
+            let (copies, expected) = (&[copy], plan_step(&[&archives]));
+            assert_eq!(expected.is_some(), survivor_count < 6);
+            assert_eq!(plan_step(&[&archives, copies]), expected, "{survivor_count}");
+            if holder_count == 14 {
+                assert_eq!(plan_step(&[copies]), expected, "{survivor_count}");
+            }
+        }
+    }
+
+    /// 4 holders of the original were off when it was merged, and a second closure has deleted the copy.
+    #[test]
+    fn confirmed_copy_is_merged_although_rows_of_its_original_remain() {
+        let holder = (Contact { id: PeerId([0; 16]), address: ([0; 4], 0).into() }, Incarnation(1));
+        let open = Descriptor::start_generation(Rectangle::default(), 2, [holder; 14]);
+        let copy = create_value(compute_first_counter(1) + 1, Origin::Archive, b"value");
+        let replicas = &[
+            create_replica(10, None, Some(1)),
+            create_replica(4, Some(create_value(1, Origin::Client, b"value")), None),
+            ArchivedReplica { generation: 1, ..create_replica(14, Some(copy), None) },
+        ];
+        let version = Version { counter: compute_first_counter(2) + 1, write_id: WriteId::CLOSURE };
+        let (current, descriptor) =
+            (Some(Entry::new(version, None)), &Descriptor { has_open_loss: false, ..open });
+        let key = ArchivedKey { replicas, current, descriptor, accepts_unconfirmed: false };
+        assert_eq!(key.plan_merge(|_| true), Some(MergeStep::Copy(copy)));
     }
 
     #[test]

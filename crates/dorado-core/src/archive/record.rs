@@ -80,6 +80,34 @@ impl Archive {
             self.evidence = self.evidence.unite(other.evidence.without_holders());
         }
     }
+
+    /// Returns the record for a copy of the newest entries among `sources`. A record stands for a release by all
+    /// of its holders, so it has the holders that have released no row only if that adds no quorum of releases.
+    pub fn unite_sources(&self, sources: &[&Archive]) -> Archive {
+        let unite_holders = |is_counted: &dyn Fn(&Archive) -> bool| {
+            let mut union = self.clone();
+            for &source in sources {
+                match is_counted(source) {
+                    true => union.add_source(source),
+                    false => union.add_source(&source.to_incomplete()),
+                }
+            }
+            union
+        };
+        let union = unite_holders(&|_| true);
+        let span =
+            union.released.as_ref().map(|(span, _)| span.intersect(&self.rectangle.interval));
+        let Some(span) = span.filter(|span| !span.is_empty()) else { return union };
+        let released = unite_holders(&|source| {
+            source.released.as_ref().is_some_and(|(own, _)| own.contains_interval(&span))
+        });
+        let unreleased = unite_holders(&|source| source.released.is_none());
+        match () {
+            () if released.evidence.has_quorum() => union,
+            () if unreleased.evidence.has_quorum() => Archive { released: None, ..unreleased },
+            () => released,
+        }
+    }
 }
 
 /// What one [`Archive`] has for one key.

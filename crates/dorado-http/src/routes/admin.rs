@@ -9,7 +9,7 @@ use dorado_client::{
 };
 use dorado_core::{
     Key, KeyInterval, MAX_KEY_BYTES, Version, WriteId,
-    descriptor_versions::decode_signed_descriptor, loss::ClosedLoss, recovery::Force,
+    descriptor_versions::decode_signed_descriptor, loss::ClosedLoss, packing, recovery::Force,
 };
 use dorado_node::{LossDeclaration, LossDeclarationPage, Node};
 
@@ -49,6 +49,9 @@ pub async fn handle_first_descriptor(node: Node, request: ApiRequest) -> ApiResu
 /// Install a descriptor that the root key has signed
 #[utoipa::path(
     post, path = "/v1/admin/descriptor", operation_id = "install_descriptor",
+    params(
+        ("superseded" = Option<String>, Query, description = "The encoded earlier generations of its keys, in URL-safe base64 without padding"),
+    ),
     request_body = SignedDescriptor,
     responses(
         (status = 200, description = "The descriptor is delivered", body = Object),
@@ -56,9 +59,19 @@ pub async fn handle_first_descriptor(node: Node, request: ApiRequest) -> ApiResu
     ),
 )]
 pub async fn handle_signed_descriptor(node: Node, mut request: ApiRequest) -> ApiResult {
+    let decode_parts = |text: &str| {
+        let encoded = base64_simd::URL_SAFE_NO_PAD.decode_to_vec(text).ok();
+        (encoded.and_then(|encoded| packing::decode(&encoded).ok())).ok_or_else(|| {
+            create_parameter_error("superseded", "is no encoded list of generations")
+        })
+    };
+    let parts = request.query.get_text("superseded").map(decode_parts).transpose()?;
     let SignedDescriptor { descriptor, signature } =
         request.read_json("a signed descriptor").await?;
     node.check_installation(&descriptor, &signature, request.timeout).await?;
+    if let Some(parts) = parts {
+        node.record_saved_generations(&descriptor, &signature, parts, request.timeout).await?;
+    }
     node.install_signed_descriptor(descriptor, signature, request.timeout).await?;
     Ok(Json(serde_json::Map::new()).into_response())
 }

@@ -3,7 +3,7 @@
 use std::{ops::ControlFlow, sync::Arc};
 
 use dorado_core::{
-    Contact, Direction, KeyInterval, SlotSet, Version, WriteId, purge::PurgeCounters, region::Role,
+    Contact, Direction, KeyInterval, SlotSet, purge::PurgeCounters, region::Role,
     row::RegionSummary, survey::Reports,
 };
 use dorado_net::TrafficClass;
@@ -12,8 +12,8 @@ use super::{Maintenance, task::RangeTask};
 use crate::{
     quorum::rank_slots,
     rpc::{
-        Encoded,
-        messages::{ReadArchives, Refusal},
+        Encoded, Operation,
+        messages::{FindArchives, Message, PeerRequest, ReadArchives, Refusal},
     },
 };
 
@@ -81,8 +81,7 @@ impl Maintenance {
         sources: SlotSet,
     ) -> Result<bool, Refusal> {
         let descriptor = &task.route.descriptor;
-        let sealed = Version { counter: descriptor.counters.sealed, write_id: WriteId(0) };
-        if descriptor.get_generation() == 0 || descriptor.is_inherited(sealed) {
+        if descriptor.get_generation() == 0 || descriptor.has_open_loss {
             return Ok(true);
         }
         for index in rank_slots(&self.ring, descriptor, SlotSet::EMPTY, |_| ()) {
@@ -96,20 +95,43 @@ impl Maintenance {
     }
 
     async fn copy_archive_pages(&self, task: &RangeTask, source: Contact) -> Result<bool, Refusal> {
-        let KeyInterval { start, end } = &task.range.rectangle.interval;
-        let mut next_key = Some(start.clone());
+        let (interval, generation) =
+            (&task.range.rectangle.interval, task.route.descriptor.get_generation());
+        // The archives of earlier generations may be as large as the range. A full source refuses this request.
+        let request = FindArchives { interval: interval.clone(), descriptors: Vec::new() };
+        if let Some((states, _)) = self.call_source(task, source, request).await
+            && states.iter().all(|state| state.archive.generation != generation)
+        {
+            return Ok(true);
+        }
+        let mut next_key = Some(interval.start.clone());
         while let Some(start) = next_key {
-            let interval = KeyInterval { start, end: end.clone() };
-            let request = Encoded::for_peer(ReadArchives { interval, has_data: false });
-            let call = self.ring.call_peer(source, &request, TrafficClass::Foreground, None);
-            let (descriptor, timeout) = (&task.route.descriptor, self.timing.sync_timeout);
-            let timeout = self.ring.extend_timeout(timeout, descriptor, SlotSet::ALL);
-            let mut outcomes = self.ring.collect_outcomes(vec![(source, call)], timeout).await;
-            let Some(Ok((pages, end))) = outcomes.remove(0) else { return Ok(false) };
+            let interval = KeyInterval { start, end: interval.end.clone() };
+            let request = ReadArchives { interval, has_data: false };
+            let Some((pages, end)) = self.call_source(task, source, request).await else {
+                return Ok(false);
+            };
             self.regions.copy_purged_tombstones(&task.range, pages)?;
             next_key = end;
         }
         Ok(true)
+    }
+
+    async fn call_source<M: Message + Into<PeerRequest> + 'static>(
+        &self,
+        task: &RangeTask,
+        source: Contact,
+        request: M,
+    ) -> Option<M::Response> {
+        let (ring, descriptor) = (&self.ring, &task.route.descriptor);
+        let timeout = ring.extend_timeout(self.timing.sync_timeout, descriptor, SlotSet::ALL);
+        let operation = Operation::new(&ring.rpc, TrafficClass::Foreground, timeout);
+        let request = Encoded::for_peer(request);
+        operation
+            .run(ring.call_peer(source, &request, TrafficClass::Foreground, None))
+            .await
+            .ok()?
+            .ok()
     }
 
     /// Deletes the rows of purged tombstones. No answer at this epoch shows them.

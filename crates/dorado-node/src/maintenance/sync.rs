@@ -162,7 +162,7 @@ impl Maintenance {
             }
             self.regions.commit_entries(&task.range, Role::Unsynced, entries)?;
         }
-        if is_outdated && !self.copy_purge_archive(task, archive_sources).await? {
+        if is_outdated && !is_empty && !self.copy_purge_archive(task, archive_sources).await? {
             return Err(SyncError::NoQuorum);
         }
         // A second acceptance may compare this holder with survivors that have not run Sync.

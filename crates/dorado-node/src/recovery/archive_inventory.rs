@@ -328,15 +328,16 @@ impl ArchiveInventory {
             .filter(|counter| *counter > 0)
     }
 
-    /// Records in `archive` which rows of its generation these pages may lack.
-    pub fn add_releases(&self, archive: &mut Archive) {
-        for ArchivePage { archive: other, .. } in self.list_pages() {
-            if other.generation == archive.generation
-                && other.rectangle.overlaps(&archive.rectangle)
-            {
-                archive.add_source(&other.to_incomplete());
-            }
-        }
+    /// Returns true if no rows of `archive` have been released or purged since the search of `sources`.
+    pub fn has_known_spans(&self, sources: &ArchiveSources, archive: &Archive) -> bool {
+        let get_spans = |x: &Archive| (x.released.clone(), x.purged_span.clone());
+        self.pages.iter().all(|(peer, ArchivePage { archive: other, .. })| {
+            let mut known = sources.list_archives(archive.generation, &archive.rectangle);
+            other.generation != archive.generation
+                || !other.rectangle.overlaps(&archive.rectangle)
+                || get_spans(other) == get_spans(archive)
+                || known.any(|(id, x)| id == *peer && get_spans(&x.archive) == get_spans(other))
+        })
     }
 
     pub fn list_replicas(&self, key: &Key) -> Vec<ArchivedReplica> {
@@ -350,8 +351,18 @@ impl ArchiveInventory {
         self.pages.iter().filter_map(move |(peer, page)| Some((*peer, find_row(page, key)?)))
     }
 
-    /// Returns `None` for a tombstone, or if the archives have too few fragments.
+    /// Returns `None` for a tombstone, or if the archives have too few fragments of each write of that value. A
+    /// merge gives a value another write id, and releases the fragments of the first.
     pub fn decode_value(&self, decoder: &mut Decoder, key: &Key, entry: &Entry) -> Option<Bytes> {
+        let copies = self.list_rows(key).filter_map(|(_, row)| row.entry);
+        let copies = copies.filter(|x| !entry.is_tombstone && x.value_hash == entry.value_hash);
+        let mut write_ids = BTreeSet::new();
+        (std::iter::once(*entry).chain(copies))
+            .filter(|copy| write_ids.insert(copy.version.write_id))
+            .find_map(|copy| self.decode_write(decoder, key, &copy))
+    }
+
+    fn decode_write(&self, decoder: &mut Decoder, key: &Key, entry: &Entry) -> Option<Bytes> {
         let mut fragments = [None; SLOT_COUNT];
         for (write_id, index, data) in self.list_rows(key).flat_map(|(_, row)| &row.fragments) {
             if *write_id == entry.version.write_id {
@@ -361,5 +372,30 @@ impl ArchiveInventory {
         let mut value = Vec::new();
         (!entry.is_tombstone && decoder.decode_value(entry, &fragments, &mut value))
             .then(|| value.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dorado_core::{Version, WriteId, erasure::encode_value};
+
+    use super::*;
+
+    #[test]
+    fn value_is_decoded_from_the_fragments_of_its_copy() {
+        let (key, value) = (Key::from("key"), Bytes::from(vec![7; 500]));
+        let create_entry =
+            |id| Entry::new(Version { counter: id, write_id: WriteId(id) }, Some(&value));
+        let create_page = |id, fragment_count| {
+            let fragments = (0..fragment_count).zip(encode_value(&value));
+            let fragments = fragments.map(|(index, data)| (WriteId(id), index, data)).collect();
+            let rows =
+                vec![ArchivedRow { key: key.clone(), entry: Some(create_entry(id)), fragments }];
+            (PeerId([0; 16]), ArchivePage { archive: Archive::default(), rows })
+        };
+        let inventory =
+            ArchiveInventory { pages: vec![create_page(5, 6), create_page(6, 10)], next_key: None };
+        let decoded = inventory.decode_value(&mut Decoder::default(), &key, &create_entry(5));
+        assert_eq!(decoded, Some(value.clone()));
     }
 }

@@ -84,23 +84,31 @@ impl Recovery {
     pub(super) async fn record_superseded_generations(&self, descriptor: &Descriptor) {
         let gaps = self.ring.get_directory().list_gaps(&descriptor.get_rectangle());
         let mut parts = descriptor.get_rectangle().subtract_all(&gaps);
-        let holders = descriptor.slots.map(|slot| slot.contact);
         while let Some(part) = parts.pop() {
             let Some(route) = self.ring.get_directory().find_route(&part, Direction::Forward)
             else {
                 continue;
             };
             parts.extend(part.subtract(&route.rectangle));
-            let (generation, rectangle) = (route.descriptor.get_generation(), route.rectangle);
-            if (1..descriptor.get_generation()).contains(&generation) {
-                let copy_id = compute_copy_id(&(generation, &rectangle));
-                let archive = Archive { generation, rectangle, copy_id, ..Archive::default() };
-                let request = StoreArchive {
-                    page: ArchivePage { archive, rows: Vec::new() }.into(),
-                    is_handoff: true,
-                };
-                self.call_peers(&holders, request, TrafficClass::Foreground).await;
-            }
+            self.record_generation(descriptor, route.descriptor.get_generation(), route.rectangle)
+                .await;
+        }
+    }
+
+    /// Gives the holders of `descriptor` an empty archive of `generation` and `rectangle`, if it supersedes those.
+    pub(super) async fn record_generation(
+        &self,
+        descriptor: &Descriptor,
+        generation: u32,
+        rectangle: Rectangle,
+    ) {
+        if (1..descriptor.get_generation()).contains(&generation) {
+            let copy_id = compute_copy_id(&(generation, &rectangle));
+            let archive = Archive { generation, rectangle, copy_id, ..Archive::default() };
+            let page = ArchivePage { archive, rows: Vec::new() }.into();
+            let holders = descriptor.slots.map(|slot| slot.contact);
+            let request = StoreArchive { page, is_handoff: true };
+            self.call_peers(&holders, request, TrafficClass::Foreground).await;
         }
     }
 
@@ -360,7 +368,7 @@ impl Recovery {
     async fn repair_part(
         &self,
         sources: &ArchiveSources,
-        mut archive: Archive,
+        archive: Archive,
     ) -> Result<(), RequestError> {
         let shortage = self.measure_shortage(sources, &archive).await?;
         let mut peers = self.list_targets(sources, &archive).into_iter().peekable();
@@ -376,14 +384,15 @@ impl Recovery {
             targets.extend(peers.next_if(|(count, _)| *count == 0).map(|(_, peer)| (peer, index)));
         }
         // Unlike those of a page, these records precede every row that is read.
-        for (_, state) in sources.list_archives(archive.generation, &archive.rectangle.clone()) {
-            archive.add_source(&state.archive);
-        }
+        let states = sources.list_archives(archive.generation, &archive.rectangle);
+        let archive = archive.unite_sources(&Vec::from_iter(states.map(|(_, x)| &x.archive)));
         let (mut next_key, mut result) = (Some(archive.rectangle.interval.start.clone()), Ok(()));
         while let Some(start) = next_key.filter(|_| !targets.is_empty()) {
             let (inventory, rows);
             (inventory, rows, next_key) = self.read_part(sources, &archive, start, true).await?;
-            inventory.add_releases(&mut archive);
+            if !inventory.has_known_spans(sources, &archive) {
+                return Err(RequestError::Unavailable("a merge has changed the archive".into()));
+            }
             let mut decoder = Decoder::default();
             let encode_row = |row: &ArchivedRow| {
                 inventory
@@ -405,7 +414,9 @@ impl Recovery {
                             fragments: Vec::from_iter(fragment),
                         }
                     };
-                let copy_id = compute_copy_id(&(archive.generation, &archive.rectangle, index));
+                // The target keeps the released span of a copy that this one replaces.
+                let Archive { generation, rectangle, evidence, .. } = &archive;
+                let copy_id = compute_copy_id(&(generation, rectangle, evidence, index));
                 let page = ArchivePage {
                     archive: Archive { copy_id, ..archive.clone() },
                     rows: rows.iter().zip(&encoded).map(create_row).collect(),

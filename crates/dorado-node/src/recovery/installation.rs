@@ -6,12 +6,12 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use dorado_core::{
-    Descriptor, Direction, Key, KeyInterval,
+    Descriptor, Direction, Key, KeyInterval, Rectangle,
     descriptor_versions::decode_signed_descriptor,
     quorum::{SLOT_COUNT, STORE_QUORUM},
     region::Role,
 };
-use futures::future::{Either, select};
+use futures::future::{Either, join_all, select};
 
 use super::Recovery;
 use crate::{
@@ -108,6 +108,21 @@ impl Recovery {
             self.wait_for_archives(&holders, FindArchives { interval, descriptors }).await;
         }
         self.ring.runtime.sleep(self.timeout / 2).await;
+    }
+
+    pub async fn record_saved_generations(
+        &self,
+        encoded: &[u8],
+        signature: &[u8],
+        parts: Vec<(u32, Rectangle)>,
+    ) -> Result<(), RequestError> {
+        let descriptor = self.verify_descriptor(encoded, signature)?;
+        let records = parts.into_iter().filter_map(|(generation, part)| {
+            let part = part.intersect(&descriptor.get_rectangle())?;
+            Some(self.record_generation(&descriptor, generation, part))
+        });
+        join_all(records).await;
+        Ok(())
     }
 
     pub async fn install_signed_descriptor(

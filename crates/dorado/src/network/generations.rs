@@ -5,14 +5,16 @@
 //! that generation's holders may be offline. So a generation is also at least the Unix time.
 
 use std::{
+    cmp::Reverse,
     fs::{self, File},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, ensure};
 use dorado_client::{Client, SignedDescriptor, Timestamp};
 use dorado_core::{
-    Descriptor, descriptor::PLAUSIBLE_TIMES, descriptor_versions::decode_signed_descriptor, packing,
+    Descriptor, Rectangle, descriptor::PLAUSIBLE_TIMES,
+    descriptor_versions::decode_signed_descriptor, packing,
 };
 
 use super::{NetworkDirectory, ROOT_KEY_NAME};
@@ -24,8 +26,69 @@ const DECLARATION_SUFFIX: &str = ".json";
 const PENDING_SUFFIX: &str = "-pending.json";
 /// How far this machine's clock may be ahead of the median of the peers' clocks.
 const MAX_CLOCK_OFFSET_S: i64 = 60;
+/// The encoded parts that one request names. They are in its URL.
+const MAX_SUPERSEDED_BYTES: usize = 3000;
+
+/// The generations of the installed descriptors that the directory has, newest first and then in key order.
+#[derive(Default)]
+pub(super) struct SavedGenerations(Vec<(u32, Rectangle)>);
+
+impl SavedGenerations {
+    /// Returns the parts of `rectangle` that have had a generation, each with its last. The oldest may not fit.
+    fn list_parts(&self, rectangle: Rectangle) -> Vec<(u32, Rectangle)> {
+        let (mut remainder, mut parts) = (vec![rectangle], Vec::<(u32, Rectangle)>::new());
+        for (generation, saved) in &self.0 {
+            for part in remainder.iter().filter_map(|rest| rest.intersect(saved)) {
+                match parts.last_mut() {
+                    Some((other, last))
+                        if (*other, last.hashes) == (*generation, part.hashes)
+                            && last.interval.end.as_ref() == Some(&part.interval.start) =>
+                    {
+                        last.interval.end = part.interval.end;
+                    }
+                    _ => parts.push((*generation, part)),
+                }
+            }
+            remainder = remainder.iter().flat_map(|rest| rest.subtract(saved)).collect();
+        }
+        let mut byte_count = 0;
+        parts.retain(|part| {
+            byte_count += packing::encode(part).len();
+            byte_count <= MAX_SUPERSEDED_BYTES
+        });
+        parts
+    }
+}
 
 impl NetworkDirectory {
+    fn list_paths(&self) -> anyhow::Result<Vec<PathBuf>> {
+        let entries: Vec<_> = (fs::read_dir(&self.path).and_then(Iterator::collect))
+            .with_context(|| format!("cannot list {}", self.path.display()))?;
+        Ok(entries.iter().map(fs::DirEntry::path).collect())
+    }
+
+    /// A damaged file is left out, because it must not block a recovery.
+    pub(super) fn read_saved_generations(&self) -> anyhow::Result<SavedGenerations> {
+        let mut generations = Vec::new();
+        for path in self.list_paths()? {
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            if !name.starts_with(DECLARATION_PREFIX)
+                || !name.ends_with(DECLARATION_SUFFIX)
+                || name.ends_with(PENDING_SUFFIX)
+            {
+                continue;
+            }
+            let saved = files::parse_file(&path, |text| serde_json::from_str(text));
+            match saved.and_then(|x: SignedDescriptor| Ok(decode_signed_descriptor(&x.descriptor)?))
+            {
+                Ok(saved) => generations.push((saved.get_generation(), saved.get_rectangle())),
+                Err(error) => eprintln!("warning: {} is ignored: {error:#}", path.display()),
+            }
+        }
+        generations.sort_by_key(|(generation, part)| (Reverse(*generation), part.get_corner()));
+        Ok(SavedGenerations(generations))
+    }
+
     /// Waits until no other process signs, and keeps them waiting until the result is dropped.
     pub(super) fn lock_root_key(&self) -> anyhow::Result<File> {
         File::open(self.path.join(ROOT_KEY_NAME))
@@ -90,7 +153,10 @@ impl NetworkDirectory {
         descriptor: Vec<u8>,
         generation: u32,
         index: usize,
+        earlier: &SavedGenerations,
     ) -> anyhow::Result<()> {
+        let parts = earlier.list_parts(decode_signed_descriptor(&descriptor)?.get_rectangle());
+        let superseded = (!parts.is_empty()).then(|| packing::encode(&parts));
         let signature = self.read_root_key()?.sign_message(&descriptor);
         let signed = SignedDescriptor { signature, descriptor };
         let path =
@@ -98,7 +164,7 @@ impl NetworkDirectory {
         files::create_file_if_absent(&path, &files::encode_json(&signed)?)?;
         let saved: SignedDescriptor = files::parse_file(&path, |text| serde_json::from_str(text))?;
         ensure!(saved == signed, "{} has another declaration; it was not sent", path.display());
-        (client.install_signed_descriptor(&saved.descriptor, &saved.signature).await)
+        (client.install_generation(&saved, superseded.as_deref()).await)
             .context("the declaration may or may not take effect; run this command again")?;
         self.mark_finished(&path)
     }
@@ -113,9 +179,7 @@ impl NetworkDirectory {
     /// Makes sure that no saved descriptor takes effect later whose installation has failed.
     pub(super) async fn cancel_pending_generations(&self, client: &Client) -> anyhow::Result<()> {
         let _lock = self.lock_root_key()?;
-        let entries: Vec<_> = (fs::read_dir(&self.path).and_then(Iterator::collect))
-            .with_context(|| format!("cannot list {}", self.path.display()))?;
-        let paths = entries.iter().map(fs::DirEntry::path);
+        let paths = self.list_paths()?.into_iter();
         for path in paths.filter(|path| path.to_string_lossy().ends_with(PENDING_SUFFIX)) {
             let saved: SignedDescriptor =
                 files::parse_file(&path, |text| serde_json::from_str(text))?;
@@ -145,7 +209,14 @@ impl NetworkDirectory {
                     client.get_address()
                 );
                 if rectangle.overlaps(&pending.get_rectangle()) {
-                    self.install_generation(client, proposal.descriptor, generation, index).await?;
+                    self.install_generation(
+                        client,
+                        proposal.descriptor,
+                        generation,
+                        index,
+                        &Default::default(),
+                    )
+                    .await?;
                     println!(
                         "Range {rectangle:?} keeps its data: generation {cancelled} is cancelled."
                     );

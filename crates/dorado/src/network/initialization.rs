@@ -81,7 +81,8 @@ impl NetworkDirectory {
             generation >= minimum_generation,
             "the peer proposed the used generation {generation}"
         );
-        self.install_generation(client, encoded, generation, 0).await.map(|()| true)
+        let earlier = self.read_saved_generations()?;
+        self.install_generation(client, encoded, generation, 0, &earlier).await.map(|()| true)
     }
 
     async fn install_first_descriptor(

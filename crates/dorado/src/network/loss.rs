@@ -244,7 +244,7 @@ pub async fn start_generations(
     }
 
     let lock = network.lock_root_key()?;
-    let mut generations = Vec::new();
+    let (mut generations, earlier) = (Vec::new(), network.read_saved_generations()?);
     let affected = pages.affected;
     let mut pages = ProposalPages::new(network, client, remedy, affected.clone());
     while let Some(proposals) = pages.fetch_page().await? {
@@ -259,7 +259,7 @@ pub async fn start_generations(
         let install = async |(index, proposal): (usize, Proposal)| {
             let (interval, outcome) = (proposal.describe_range(), messages.outcome);
             let ProposedLossDeclaration { generation, descriptor, .. } = proposal.fields;
-            network.install_generation(client, descriptor, generation, index).await?;
+            network.install_generation(client, descriptor, generation, index, &earlier).await?;
             println!("Range {interval} {outcome} in generation {generation}, and accepts writes.");
             anyhow::Ok(())
         };

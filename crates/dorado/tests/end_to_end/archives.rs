@@ -3,6 +3,8 @@
 use std::fs;
 
 use anyhow::ensure;
+use dorado_client::SignedDescriptor;
+use dorado_core::{Contact, Descriptor, Incarnation, PeerId, packing};
 use serde_json::{Value, json};
 
 use crate::{harness::*, network::wait_for_known_peers};
@@ -77,6 +79,30 @@ async fn closure_replaces_an_imported_backup_with_the_writes_of_holders_that_ret
     let output =
         cluster.run_dorado(&format!("network close-loss --yes {FLAGS}")).await.assert_success();
     assert!(output.contains("Merged 10 archived values. 0 other"), "{output}");
+    assert_gets_return(&cluster.create_client(13).with_timeout(WAIT_TIMEOUT), &expected).await;
+}
+
+/// Only the network directory knows of the generation in which the backup was written.
+#[tokio::test]
+async fn closure_keeps_an_imported_backup_that_a_forgotten_generation_may_have_written() {
+    let mut cluster = Cluster::start(14, SHORT_FAILURE_TIMEOUT_FLAG).await;
+    let expected = generate_records("a", 10, 100);
+    cluster.write_all_fragments(0, &expected).await;
+    cluster.run_dorado("scan --cluster cluster --output backup.parquet").await.assert_success();
+    cluster.write_all_fragments(0, &generate_records("a", 10, 500)).await;
+    let contact = Contact { id: PeerId([0; 16]), address: ([127, 0, 0, 1], 1).into() };
+    let forgotten =
+        Descriptor::start_generation(Default::default(), 5, [(contact, Incarnation(1)); 14]);
+    let saved =
+        SignedDescriptor { descriptor: packing::encode(&forgotten).into(), signature: Vec::new() };
+    let path = cluster.get_path("cluster/network/loss-declaration-5-0.json");
+    fs::write(path, serde_json::to_vec(&saved).unwrap()).unwrap();
+    close_loss_without_ten_holders(&mut cluster).await;
+    cluster.run_dorado("import backup.parquet --data-dir cluster/peer-13").await.assert_success();
+
+    cluster.restart_peers(0..10).await;
+    export_archive(&cluster, 10).await;
+    cluster.run_dorado(&format!("network close-loss --yes {FLAGS}")).await.assert_success();
     assert_gets_return(&cluster.create_client(13).with_timeout(WAIT_TIMEOUT), &expected).await;
 }
 

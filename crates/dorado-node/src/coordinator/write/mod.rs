@@ -20,12 +20,13 @@ pub use first_rounds::FirstRounds;
 pub use queue::WriteQueue;
 pub use quota::QuotaLeases;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dorado_core::{
     Descriptor, Entry, HashInterval, Key, KeyInterval, MAX_VALUE_BYTES, Rectangle, Version,
     WriteId,
+    archive::Origin,
     overload::Priority,
     quorum::STORE_QUORUM,
     register::{Condition, Decision, Proposer},
@@ -147,10 +148,19 @@ impl Coordinator {
         self: &Arc<Self>,
         writes: Vec<WriteRequest>,
         authority: &Authority,
-        timeout: Duration,
+        mut timeout: Duration,
         permits: &[WorkPermit],
         priority: Priority,
     ) -> Vec<Result<WriteReceipt, RequestError>> {
+        let mut origins = BTreeMap::new();
+        if authority.origin == Origin::Backup {
+            let deadline = self.runtime.now() + timeout;
+            match Box::pin(self.read_import_origins(&writes, timeout)).await {
+                Ok(found) => origins = found,
+                Err(error) => return vec![Err(error); writes.len()],
+            }
+            timeout = deadline.saturating_sub(self.runtime.now());
+        }
         let mut results = vec![None; writes.len()];
         let mut pending_writes = Vec::with_capacity(writes.len());
         for (index, request) in writes.into_iter().enumerate() {
@@ -158,8 +168,9 @@ impl Coordinator {
                 results[index] = Some(Err(error));
                 continue;
             }
-            let mut write_id = WriteId(self.runtime.generate_u64())
-                .with_origin(self.choose_origin(&request, authority));
+            let origin = (origins.remove(&request.write.key))
+                .unwrap_or_else(|| self.choose_origin(&request, authority));
+            let mut write_id = WriteId(self.runtime.generate_u64()).with_origin(origin);
             if request.condition != Condition::Always {
                 write_id =
                     write_id.with_upload_mark(request.condition == Condition::IsAbsentOrEqual);

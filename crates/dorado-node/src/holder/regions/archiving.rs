@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, ops::ControlFlow};
 
 use dorado_core::{
     Direction, Entry, Key, KeyInterval, RangeId, Rectangle,
-    archive::{Archive, HolderEvidence, select_last_entry, select_settled_counter},
+    archive::{Archive, HolderEvidence, Origin, select_last_entry, select_settled_counter},
     descriptor::find_counter_generation,
     range_map::{Piece, RangeMap},
     region::{Region, Role},
@@ -33,6 +33,34 @@ use crate::rpc::{
 
 /// The purged tombstones of one range that a peer keeps. It records only the span of further ones.
 const MAX_PURGED_TOMBSTONE_COUNT: usize = 8192;
+
+/// Tombstones that are to be archived. Each map has at most one more than [`MAX_PURGED_TOMBSTONE_COUNT`].
+#[derive(Default)]
+struct PurgedTombstones {
+    deletes: BTreeMap<Key, Entry>,
+    /// The span of all deletes.
+    span: Option<KeyInterval>,
+    /// Every archived write supersedes these, so a span of them would only block its merge.
+    closures: BTreeMap<Key, Entry>,
+}
+
+impl PurgedTombstones {
+    fn add_tombstone(&mut self, key: Key, entry: Entry) {
+        let mut rows = &mut self.closures;
+        if entry.get_origin() != Origin::Closure {
+            let interval = KeyInterval::from_key(&key);
+            self.span = Some(self.span.as_ref().unwrap_or(&interval).extend(&interval));
+            rows = &mut self.deletes;
+        }
+        if rows.len() <= MAX_PURGED_TOMBSTONE_COUNT {
+            rows.insert(key, entry);
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.deletes.is_empty() && self.closures.is_empty()
+    }
+}
 
 /// A part of a region for which a higher generation is adopted.
 pub(super) struct SupersededPart<'a> {
@@ -278,24 +306,21 @@ impl RegionStore {
         if descriptor.get_generation() == 0 {
             return Ok(());
         }
-        let (mut tombstones, mut span) = (BTreeMap::new(), None::<KeyInterval>);
+        let mut tombstones = PurgedTombstones::default();
         self.scan_rows(&range.rectangle, Direction::Forward, |row| {
             if let Some(entry) =
                 row.entry.filter(|x| x.is_tombstone && descriptor.counters.is_sealed(x.version))
             {
-                let key = Key::from(row.key);
-                span.get_or_insert_with(|| KeyInterval::from_key(&key)).end =
-                    Some(key.get_successor());
-                if tombstones.len() <= MAX_PURGED_TOMBSTONE_COUNT {
-                    tombstones.insert(key, entry);
-                }
+                tombstones.add_tombstone(Key::from(row.key), entry);
             }
             ControlFlow::Continue(())
         })?;
-        let Some(span) = span else { return Ok(()) };
+        if tombstones.is_empty() {
+            return Ok(());
+        }
         let archive =
             load_archive(&self.store, descriptor.get_generation(), range.rectangle.clone())?;
-        Ok(self.archive_tombstones(archive, tombstones, &span)?)
+        Ok(self.archive_tombstones(archive, tombstones)?)
     }
 
     /// Adds what another holder's `pages` show of the purges in the generation of `range` to this peer's archive.
@@ -308,7 +333,7 @@ impl RegionStore {
         let descriptor = &state.check_range(range, Role::Unsynced)?.region.descriptor;
         let (generation, rectangle) = (descriptor.get_generation(), &range.rectangle);
         let stored = load_archive(&self.store, generation, rectangle.clone())?;
-        let (mut archive, mut entries) = (stored.clone(), Vec::new());
+        let (mut archive, mut entries) = (stored.clone(), Vec::<(Key, Entry)>::new());
         for ArchivePage { archive: source, rows } in pages {
             if source.generation == generation && source.rectangle.overlaps(rectangle) {
                 let span = source.purged_span.map(|span| span.intersect(&rectangle.interval));
@@ -316,46 +341,49 @@ impl RegionStore {
                 entries.extend(rows.into_iter().filter_map(|row| Some((row.key, row.entry?))));
             }
         }
-        let mut tombstones = BTreeMap::<Key, Entry>::new();
+        entries.sort_by(|x, y| (&x.0, y.1.version).cmp(&(&y.0, x.1.version)));
+        entries.dedup_by(|next, newest| next.0 == newest.0);
+        let mut tombstones = PurgedTombstones::default();
         for (key, entry) in entries {
             if entry.is_tombstone && key.validate().is_ok() && rectangle.contains_key(&key) {
                 let own = self.read_archived_row(&archive, &key)?.entry;
-                let mut known = own.iter().chain(tombstones.get(&key));
-                if known.all(|known| known.version < entry.version) {
-                    tombstones.insert(key, entry);
+                if own.is_none_or(|own| own.version < entry.version) {
+                    tombstones.add_tombstone(key, entry);
                 }
             }
         }
-        let intervals = tombstones.keys().map(KeyInterval::from_key);
-        match intervals.reduce(|span, next| span.extend(&next)) {
-            Some(span) => self.archive_tombstones(archive, tombstones, &span)?,
-            None if archive != stored => self.save_archive_record(&archive)?,
-            None => {}
+        if !tombstones.is_empty() || archive != stored {
+            self.archive_tombstones(archive, tombstones)?;
         }
         Ok(())
     }
 
-    /// Saves `archive` with `tombstones`. It records only their `span` if they are too many, or have no space.
+    /// Saves `archive` with `tombstones`. It records only the span of the deletes if they are too many, or have no space.
     fn archive_tombstones(
         &self,
         mut archive: Archive,
-        mut tombstones: BTreeMap<Key, Entry>,
-        span: &KeyInterval,
+        PurgedTombstones { mut deletes, span, closures }: PurgedTombstones,
     ) -> Result<(), StoreError> {
         let KeyInterval { start, end } = archive.rectangle.interval.clone();
-        let (mut stored_count, mut next_key) = (0, Some(start));
+        let (mut delete_count, mut closure_count, mut next_key) = (deletes.len(), 0, Some(start));
         while let Some(start) = next_key {
             let rows;
             (rows, next_key) =
                 self.read_archived_rows(&archive, &KeyInterval { start, end: end.clone() })?;
-            stored_count += rows.iter().filter(|(key, _)| !tombstones.contains_key(key)).count();
+            for (_, row) in rows.iter().filter(|(key, _)| !deletes.contains_key(key)) {
+                match row.entry.map(|entry| entry.get_origin()) {
+                    Some(Origin::Closure) => closure_count += 1,
+                    _ => delete_count += 1,
+                }
+            }
         }
-        if stored_count + tombstones.len() > MAX_PURGED_TOMBSTONE_COUNT {
-            archive.record_purge(span);
-            tombstones.clear();
+        if delete_count > MAX_PURGED_TOMBSTONE_COUNT {
+            span.iter().for_each(|span| archive.record_purge(span));
+            deletes.clear();
         }
+        let free_count = MAX_PURGED_TOMBSTONE_COUNT.saturating_sub(closure_count);
         let mut batch = WriteBatch::default();
-        for (key, entry) in tombstones {
+        for (key, entry) in deletes.into_iter().chain(closures.into_iter().take(free_count)) {
             batch.put_row(
                 encode_key(&archive, &key),
                 Row { entry: Some(entry), fragments: Vec::new() },
@@ -367,7 +395,7 @@ impl RegionStore {
             Err(StoreError::Full(_)) => {}
             result => return result,
         }
-        archive.record_purge(span);
+        span.iter().for_each(|span| archive.record_purge(span));
         self.save_archive_record(&archive)
     }
 

@@ -1,6 +1,6 @@
 //! Whenever peers return, a merge gives each key its last acknowledged write, or no value.
 
-use dorado_core::{Descriptor, HashInterval, Rectangle, packing};
+use dorado_core::{Descriptor, HashInterval, Rectangle, WriteId, packing};
 
 use super::*;
 
@@ -234,9 +234,45 @@ fn backup_that_is_imported_after_a_late_retraction_yields_to_the_other_holders()
     });
 }
 
+/// The retractions exceed the tombstones that a range archives.
+#[test]
+fn values_return_although_their_many_retractions_are_purged() {
+    let options = ClusterOptions { durability_check_share: 0.0, ..ClusterOptions::default() };
+    run_outside_history(options, async |cluster| {
+        let (holders, spares) = start_range(cluster, 28).await;
+        let keys = Vec::from_iter((0..8200).map(|index| format!("key/{index:04}")));
+        let write_keys = async |value: &'static str| {
+            let create_put =
+                |key: &String| Write { key: key.as_str().into(), value: Some(value.into()) };
+            let puts = Vec::from_iter(keys.iter().map(create_put));
+            let write = async move |node: Node| {
+                node.write_batch(puts, STEP_TIMEOUT).await.into_iter().try_for_each(|x| x.map(drop))
+            };
+            cluster.run_request(holders[0], "write", write).await.unwrap();
+        };
+        write_keys("before").await;
+        wait_for_spare_count(cluster, 14).await;
+        dorado_sim::check_spares(cluster, STEP_TIMEOUT).await.unwrap();
+        kill_peers(cluster, &spares);
+        write_keys("after").await;
+        kill_peers(cluster, &holders);
+        start_peers(cluster, &spares);
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        accept_restore(cluster, spares[0], 1).await;
+        return_and_merge(cluster, &holders[..2], spares[0]).await;
+        cluster.sleep(STEP_TIMEOUT / 2).await;
+        let counter = get_descriptor(cluster).counters.purged;
+        assert!(!get_descriptor(cluster).is_inherited(Version { counter, write_id: WriteId(0) }));
+        assert_values(cluster, spares[0], &[(&keys[0], None)]).await;
+        return_and_merge(cluster, &holders[2..], spares[0]).await;
+        let expected = [&keys[0], &keys[8199]].map(|key| (key.as_str(), Some("after")));
+        assert_values(cluster, spares[0], &expected).await;
+    });
+}
+
 /// Only the `survivor_count` holders of an accepted restore have fragments of a value. The others return after the
-/// closure, and after the import of `backup`.
-fn assert_closed_value_returns(survivor_count: usize, backup: Option<&'static str>) {
+/// closure, and after `script`, which gets a running peer.
+fn assert_closed_value_returns(survivor_count: usize, script: impl AsyncFnOnce(&Cluster, usize)) {
     run_outside_history(build_options(1000), async |cluster| {
         let (holders, spares) = start_range(cluster, 28).await;
         wait_for_spare_count(cluster, 14).await;
@@ -252,9 +288,7 @@ fn assert_closed_value_returns(survivor_count: usize, backup: Option<&'static st
         assert!(read_value(cluster, holders[0], "before").await.is_err());
         merge_and_close(cluster, holders[0], 1).await;
         assert_values(cluster, holders[0], &[("before", None)]).await;
-        if let Some(value) = backup {
-            import_backup(cluster, holders[0], "before", value).await;
-        }
+        script(cluster, holders[0]).await;
 
         return_and_merge(cluster, &holders[survivor_count..], holders[0]).await;
         assert_values(cluster, holders[0], &[("before", Some("after"))]).await;
@@ -263,12 +297,31 @@ fn assert_closed_value_returns(survivor_count: usize, backup: Option<&'static st
 
 #[test]
 fn value_that_a_closure_has_given_up_returns_with_its_tenth_fragment() {
-    assert_closed_value_returns(5, None);
+    assert_closed_value_returns(5, async |_, _| {});
 }
 
 #[test]
 fn value_that_a_closure_has_given_up_replaces_an_imported_backup() {
-    assert_closed_value_returns(8, Some("before"));
+    assert_closed_value_returns(8, async |cluster, peer| {
+        import_backup(cluster, peer, "before", "before").await;
+    });
+}
+
+#[test]
+fn value_that_a_closure_has_given_up_returns_after_a_purge_and_a_second_acceptance() {
+    assert_closed_value_returns(8, async |cluster, peer| {
+        delete_and_purge(cluster, peer, &["deleted/old", "deleted/new"]).await;
+        wait_for_spare_count(cluster, 8).await;
+        dorado_sim::check_spares(cluster, STEP_TIMEOUT).await.unwrap();
+        let mut stopped = sort_holders_by_spare_count(cluster);
+        stopped.retain(|holder| *holder != peer);
+        let stopped = &stopped[stopped.len() - 6..];
+        kill_peers(cluster, stopped);
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        accept_restore(cluster, peer, 2).await;
+        merge_and_close(cluster, peer, 2).await;
+        start_peers(cluster, stopped);
+    });
 }
 
 /// The range keeps its quorum, so no generation starts, and the holders that return archive nothing.
@@ -324,6 +377,23 @@ fn delete_that_is_purged_before_the_holders_return_stays_in_effect() {
         let writes = cluster.list_archived_writes(added[0]).await.unwrap();
         assert_eq!(restore_export(cluster, added[0], &writes).await, 0);
         assert_values(cluster, added[0], &[("before", None), ("overwritten", Some("after"))]).await;
+    });
+}
+
+#[test]
+fn import_that_undoes_a_delete_during_its_purge_stays_in_effect() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let [_, holders, added] = declare_loss_with_outdated_spares(cluster).await;
+        merge_and_close(cluster, added[0], 1).await;
+        let fault =
+            block_requests(cluster, |_, request| matches!(request, RangeRequest::MarkSettled(_)));
+        let counter = write_value(cluster, added[0], "before", None).await.counter;
+        wait_until(cluster, "a purge starts", || get_descriptor(cluster).counters.floor >= counter)
+            .await;
+        import_backup(cluster, added[0], "before", "corrected").await;
+        cluster.get_network().remove_fault(fault);
+        return_and_merge(cluster, &holders, added[0]).await;
+        assert_values(cluster, added[0], &[("before", Some("corrected"))]).await;
     });
 }
 

@@ -57,9 +57,9 @@ impl VersionSample {
     }
 }
 
-/// Returns true if the retention policy has expired `key`.
-async fn is_key_expired(client: &Client, key: &str) -> Result<bool, ClientError> {
-    let Some((_, time)) = split_reading_key(key) else { return Ok(false) };
+/// Returns true if the retention policy has expired `key`, and `None` if its range cannot be read.
+async fn is_key_expired(client: &Client, key: &str) -> Result<Option<bool>, ClientError> {
+    let Some((_, time)) = split_reading_key(key) else { return Ok(Some(false)) };
     let parameters = ScanParameters {
         start: Some(key.into()),
         end: Some(format!("{key}0")),
@@ -69,10 +69,10 @@ async fn is_key_expired(client: &Client, key: &str) -> Result<bool, ClientError>
     };
     let mut scan = client.scan(&parameters).await?;
     while scan.read_record().await?.is_some() {}
-    let expiry_time = scan.finish().await?.expired_before;
-    Ok(expiry_time
-        .and_then(|text| text.parse::<Timestamp>().ok())
-        .is_some_and(|limit| time < limit))
+    let summary = scan.finish().await?;
+    let expiry_time = summary.expired_before.and_then(|text| text.parse::<Timestamp>().ok());
+    let is_expired = expiry_time.is_some_and(|limit| time < limit);
+    Ok((is_expired || summary.complete).then_some(is_expired))
 }
 
 /// Returns true if `base` cannot follow `version`: each later write of a key has a higher counter.
@@ -129,14 +129,15 @@ impl Continuity {
                 Some(base) if base.base != *version && precedes_version(base, version) => {
                     is_key_expired(client, key).await
                 }
-                _ => Ok(false),
+                _ => Ok(Some(false)),
             }
         });
         let results = try_join_all(checks).await?;
         let mut remaining_results = results.iter();
-        self.versions.retain(|_, _| remaining_results.next() == Some(&false));
+        self.versions.retain(|_, _| remaining_results.next() != Some(&Some(true)));
         let pairs = bases.into_iter().zip(results);
-        Ok(pairs.filter_map(|(base, is_expired)| (!is_expired).then_some(base)).collect())
+        let pairs = pairs.filter(|(_, is_expired)| *is_expired != Some(true));
+        Ok(pairs.map(|(base, is_expired)| is_expired.and(base)).collect())
     }
 
     fn compare_network<E>(
