@@ -4,7 +4,11 @@ use std::iter::repeat_n;
 
 use super::{AbsentPeers, RangeState};
 use crate::{
-    PeerId, region::Role, restore::QuorumRule, search::PUBLICATION_COUNT, survey::Reports,
+    PeerId,
+    region::Role,
+    restore::QuorumRule,
+    search::PUBLICATION_COUNT,
+    survey::{Reports, discount_reports},
     witness_set::MAX_MISSING_WITNESS_COUNT,
 };
 
@@ -43,8 +47,11 @@ impl ReplicaInventory {
             .count();
         let joining_count =
             self.predecessors.iter().filter(|peer| absent.contains_peer(**peer)).count();
+        // An absent holder may end the discount of the others, but a predecessor does not.
+        let roles = discount_reports(&range.descriptor, reports.0.iter().map(Option::as_ref))
+            .map(|(_, report, role)| if holder_count > 0 { report.role } else { role });
         // In Sync, a predecessor counts as a restored holder does.
-        let possible_roles = (reports.0.iter().flatten().map(|report| report.role))
+        let possible_roles = roles
             .chain(repeat_n(Role::Synced, holder_count))
             .chain(repeat_n(Role::Restored, joining_count));
         let may_have_successor = range.is_lost() && !reports.excludes_successor(&range.descriptor);
@@ -86,7 +93,8 @@ impl ReplicaInventory {
             None => report.role,
         });
         let mut witnesses = AbsentPeers::default();
-        if !QuorumRule::DEFAULT.is_met(confirmed_roles) {
+        let predecessor_roles = repeat_n(Role::Restored, self.predecessors.len());
+        if !QuorumRule::DEFAULT.is_met(confirmed_roles.chain(predecessor_roles)) {
             return witnesses;
         }
         for contacts in reports().filter_map(|report| report.missing_witnesses.as_ref()) {
@@ -165,6 +173,30 @@ mod tests {
             let range = RangeState::new(range.rectangle, range.descriptor, &reports);
             assert_eq!(range.may_have_unknown_successor, !expected);
         }
+    }
+
+    /// The 8 stand-ins and the predecessor would be a quorum without the discount.
+    #[test]
+    fn only_missing_witnesses_are_an_obstacle_if_a_predecessor_cannot_complete_a_quorum() {
+        let mut inventory =
+            create_inventory(&[&[Role::StandIn; 8][..], &[Role::Unsynced]].concat(), 0);
+        let descriptor = inventory.range.descriptor.clone();
+        let witnesses = Vec::from_iter(descriptor.slots[9..].iter().map(|slot| slot.contact));
+        let predecessor = Contact { id: PeerId([99; 16]), ..witnesses[0] };
+        inventory.predecessors.push(predecessor.id);
+        inventory.absent_members.insert_unanswered(predecessor);
+        let list_obstacle_ids = |inventory: &ReplicaInventory| {
+            let obstacles = inventory.list_obstacles(true).into_iter();
+            Vec::from_iter(obstacles.flat_map(|obstacle| obstacle.peers.peers.into_keys()))
+        };
+        assert_eq!(list_obstacle_ids(&inventory), [predecessor.id]);
+
+        for report in inventory.reports.0[..8].iter_mut().flatten() {
+            report.missing_witnesses = Some(witnesses.clone());
+        }
+        inventory.range = RangeState::new(Rectangle::default(), descriptor, &inventory.reports);
+        let expected = Vec::from_iter(witnesses.iter().map(|witness| witness.id));
+        assert_eq!(list_obstacle_ids(&inventory), expected);
     }
 
     #[test]
