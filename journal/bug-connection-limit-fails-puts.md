@@ -79,6 +79,14 @@ Runs of one build differ about as much as neighbouring rows do, so the table doe
 | Rejected: the same, and connections with foreground calls are closed last | 12 of 108 | 6.2 to 8.1 |
 | Rejected: background dials close no connection that relays packets | 0 of 252, twice | 2.1 to 4.3 |
 
+The final build, run in alternation with the others:
+
+| Build | Failed puts | Rounds, s |
+| --- | --- | --- |
+| d77054e3 | 0 of 216, and 1 of 144 | 3.2 to 7.5 |
+| Before | 8 of 144, and 6 of 108 | 5.0 to 7.7 |
+| After | 0 of 252, and 0 of 216 | 2.5 to 3.9 |
+
 **Wrong guesses.** I expected more headroom, or a queue in place of refusals, to help. Both made it worse, probably because both evict more. The last variant was
 slightly faster, but it made fewer moves in the same time, and could starve repair at a busy relay.
 
