@@ -10,4 +10,4 @@ the replaced holder "is running". `accept-restore` has the same check, and `--fo
 
 **Fix.** If every absent holder has stopped, the check uses the discounted roles. Silent witnesses could still end the discount, so they are then the obstacle, which `--force` covers.
 
-**Test.** `only_missing_witnesses_are_an_obstacle_if_a_predecessor_cannot_complete_a_quorum`.
+**Test.** `only_missing_witnesses_are_an_obstacle_if_a_predecessor_cannot_complete_a_quorum`. That seed passes with this change alone.
