@@ -46,3 +46,26 @@ an undone delete after an acceptance, and have no expected failure.
 
 The tester's two scripts cannot set themselves up since 818ea5d0, because holders decline the prepare that they rely on. On ff01b31b, which has the fix
 without that change, both passed in each of two runs. On d77054e3 both failed in one run, with gets of A, C, A and with an unavailable value.
+
+## Later changes
+
+A reviewer (a model) that wrote none of them read the changes from 48989008 to 1d01015e and after 54b1be40. [Another review](review-after-the-fixes-of-limits.md) covers those in between, but omits the first row.
+Nothing was built or run, so every verdict is from reading.
+
+| Test | Verdict | Change |
+| --- | --- | --- |
+| `bulk_load_on_slow_disks_fills_small_peers_and_its_moves_end` | **Looser, without a fix** | Since 404e3931 it allows 4 late moves instead of none, after failing in 2 of 20 seeds. A separate expected failure shows late moves among 80 to 100 peers. |
+| `deleting_every_key_frees_disks_and_ranges_and_old_disks_restore_none` | **Looser, without a fix** | After a failure in CI, a store may have 752 KiB instead of 512. The [increase is the reserve's filler](empty-store-bound.md), and the other files have their former limit. |
+| `new_reading_of_a_popular_station_reaches_its_readers_through_relays` | **Another workload** | Only the holders have slow uplinks now. The former workload fails, and is an expected failure and a known issue. |
+| `forwarders_are_few_and_none_is_overloaded` | **Looser**, with the [new forwarders](crowd-forwarders.md) | It allows over twice as many forwarders and one more value for each, and ignores the first 7 s. It has larger values and three more assertions. |
+| `stalled_bodies_of_two_stations_leave_room_for_a_large_write` | **Looser than its expected failure** | The put may be refused for 60 s, where the fix needs 5 s. The value is no longer compared, and is read through another listener. A new expected failure covers bodies that never pause. |
+| `assert_gets_return`, `export_equals_the_backup_and_the_uploads_once_the_loss_is_closed` | Looser, with documented behavior | A get is repeated after a [refusal for the CPU](bug-tests-fail-on-cpu-refusals.md), and a [closure may merge readings](bug-test-expects-no-merge-at-the-closure.md). A wrong value still fails both. |
+| `refund_applies_once_in_any_order` | Deleted with its behavior | A reservation is now settled once, without a later refund. A process test races a put with a refused write. |
+| The round trips of the scale simulator's connections | Follow the transport | An introduction takes 2 instead of 6 or 7, as since the [direct start](direct-start.md). |
+| `start_with_too_few_file_descriptors_loses_nothing` | As strict for its purpose | Every read still needs the fragments of the peer whose starts failed. The other 9 peers no longer restart. A restart of only 10 of 14 is now refused, which is a known issue with an expected failure. |
+| `default_period_before_a_restore_keeps_an_unseen_period_of_a_station` | Stricter | It passes now, and also checks a reading after the acceptance. The first period is longer, so that this reading outlasts the set-up. |
+| `zone_with_an_unlisted_name_must_agree_with_the_flag`, `rows_around_the_header_give_names_and_units` | As strict | The first one's former comment is in a passing test. The second has its original input again, and expects the refusal. |
+| The archive model, `scan_does_not_wait_for_each_damaged_range_in_turn`, `holder_that_answers_no_survey_is_replaced_although_epochs_keep_changing`, `rise_that_only_two_holders_have_accepted_deletes_no_later_reading` | Stricter | The model lost its assumption, the scan excuses no seed, the silent holder is back, and the last one passes. |
+| Extracted functions of scenarios and process tests, the fuzzer's requests, the hashes of unreleased wire version 7 | As strict | The same faults, limits and assertions |
+| `.ci/run` | As strict | Its three steps in real time run in turn, so they load each other less. Every step still runs, and fails the run. |
+| A tester's script that flips a bit in the last frame of each log | As strict | Its search for the end of the log now also stops at the filler `0xa5`. It flips the same byte, and has the same check. |
