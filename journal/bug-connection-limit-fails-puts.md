@@ -90,7 +90,8 @@ The final build, run in alternation with the others:
 **Wrong guesses.** I expected more headroom, or a queue in place of refusals, to help. Both made it worse, probably because both evict more. The last variant was
 slightly faster, but it made fewer moves in the same time, and could starve repair at a busy relay.
 
-The cold scans of the [order of sockets](bug-cold-scans-wait-for-connections.md) were not measured again. Its rules still apply to foreground calls, and its tests are unchanged.
+The cold scans of the [order of sockets](bug-cold-scans-wait-for-connections.md) were run once with each build, with 52 peers and 4 readers at 15% of the design load. The slowest of 62 scans took
+1.52 s before and 1.35 s after, and the median 0.78 and 0.75 s. They were not measured at full size.
 
 ## Cost
 
