@@ -118,6 +118,45 @@ def test_clients_use_the_peers_own_tls(
     check_clients(list_urls(tls_cluster)[1], "direct", tmp_path)
 
 
+def test_long_request_that_arrives_with_the_end_of_the_handshake_keeps_the_connection(
+    tls_cluster: LocalCluster,
+) -> None:
+    host, port = tls_cluster.peers[1]["api"].split(":")
+    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+    session = ssl.create_default_context().wrap_bio(incoming, outgoing, server_hostname="localhost")
+    with socket.create_connection((host, int(port)), LONG_TIMEOUT_SECONDS) as connection:
+
+        def complete_call(function):
+            while True:
+                with suppress(ssl.SSLWantReadError):
+                    return function()
+                connection.sendall(outgoing.read())
+                data = connection.recv(65536)
+                assert data, "the peer has closed the connection"
+                incoming.write(data)
+
+        # The last message of the handshake stays in `outgoing`, and is sent with the first request.
+        complete_call(session.do_handshake)
+        for _ in range(2):
+            session.write(
+                b"GET /health HTTP/1.1\r\nHost: localhost\r\nPadding: %s\r\n\r\n" % (b"a" * 12000)
+            )
+            response = b""
+            while not response.endswith(b"\r\n\r\nok\n"):
+                data = complete_call(session.read)
+                assert data, "the peer has ended the session"
+                response += data
+
+
+def test_peer_closes_a_connection_whose_handshake_is_too_long(tls_cluster: LocalCluster) -> None:
+    host, port = tls_cluster.peers[1]["api"].split(":")
+    with socket.create_connection((host, int(port)), 20) as connection:
+        # The header of a handshake record of 16,000 bytes, and 9,000 of them.
+        connection.sendall(bytes([22, 3, 1]) + (16000).to_bytes(2, "big") + bytes(9000))
+        with suppress(ConnectionResetError):
+            assert connection.recv(1) == b""
+
+
 @pytest.mark.parametrize("prefix", ["", "/dorado"])
 def test_clients_work_behind_nginx(
     cluster: LocalCluster,

@@ -3,11 +3,20 @@
 //! Commands on the peer's machine connect to its IP address, which the certificate does not name. So
 //! they, and only they, may still use plain HTTP.
 
-use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    future::poll_fn,
+    io,
+    net::SocketAddr,
+    path::PathBuf,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
 
 use parking_lot::RwLock;
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, join},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf, Take, join},
     net::TcpStream,
 };
 use tokio_rustls::{
@@ -45,6 +54,23 @@ pub struct TlsCertificate {
 #[derive(Clone, Copy)]
 pub struct TlsConnection;
 
+/// Blocks at its limit. The handshake may already read the first request, and rustls would take a read of
+/// 0 bytes for the end of the whole connection.
+struct HandshakeReader<R>(Take<R>);
+
+impl<R: AsyncRead + Unpin> AsyncRead for HandshakeReader<R> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        match self.0.limit() {
+            0 => Poll::Pending,
+            _ => Pin::new(&mut self.0).poll_read(context, buffer),
+        }
+    }
+}
+
 impl TlsCertificate {
     /// Reads a certificate chain and its private key, both in PEM.
     ///
@@ -79,9 +105,19 @@ impl TlsCertificate {
         if first_byte == [HANDSHAKE_RECORD_TYPE] {
             let acceptor = self.acceptor.read().clone();
             let (reader, writer) = stream.split();
-            let mut session =
-                acceptor.accept(join(reader.take(MAX_HANDSHAKE_BYTES), writer)).await?;
-            session.get_mut().0.reader_mut().set_limit(u64::MAX);
+            let mut handshake =
+                acceptor.accept(join(HandshakeReader(reader.take(MAX_HANDSHAKE_BYTES)), writer));
+            let mut session = poll_fn(|context| match Pin::new(&mut handshake).poll(context) {
+                Poll::Pending
+                    if handshake.get_ref().is_some_and(|io| io.reader().0.limit() == 0) =>
+                {
+                    let message = format!("the handshake exceeds {MAX_HANDSHAKE_BYTES} bytes");
+                    Poll::Ready(Err(io::Error::other(message)))
+                }
+                poll => poll,
+            })
+            .await?;
+            session.get_mut().0.reader_mut().0.set_limit(u64::MAX);
             session.get_mut().1.set_buffer_limit(Some(MAX_UNSENT_BYTES));
             return Ok(Some(session));
         } else if is_same_machine(stream.peer_addr()?, stream.local_addr()?) {

@@ -250,9 +250,11 @@ async fn outdated_directory_and_peers_do_not_outrank_a_longer_period() {
 /// Runs `retention set` with `arguments` until it succeeds. Restarted peers may not confirm it at first.
 async fn wait_for_retention_set(cluster: &Cluster, arguments: &str) {
     wait_until("the period is set", async || {
-        let command = format!("network retention set {arguments} --yes --timeout-ms 1000");
+        let command = format!("network retention set {arguments} --yes --timeout-ms 5000");
         let output = cluster.run_dorado(&command).await;
-        ensure!(output.status.success(), "{}", output.stderr);
+        // An attempt that has installed the policy before its failure cannot be repeated.
+        let is_set = output.status.success() || output.stderr.contains("the policy applies");
+        ensure!(is_set, "{}", output.stderr);
         Ok(())
     })
     .await;
