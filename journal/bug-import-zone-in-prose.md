@@ -36,3 +36,15 @@ A name without a listed place or word is still ignored, so the expected failure 
 An independent tester (a model) found that `Date (Europe/Paris heure d'hiver)` replaced the right flag, so July was an hour off. Any word after a zone's name now makes it a statement that the flag must agree with,
 and the usual words for winter time are known (`name_of_a_zone_before_other_words_replaces_no_flag`). Also, `summer and winter time` was taken for standard time, and `Australian Eastern Time` for that of New York.
 A summer word alone cannot cancel the statement, because of `standard time; add 1 hour for daylight saving time`, so it needs a conjunction.
+
+## Australian standard time
+
+An independent tester (a model) found that `Australian Eastern Standard Time` accepted `--time-zone Australia/Sydney`, so summer readings were stored an hour early. The entry `australian eastern` stood for both AEST and AEDT
+whatever followed it, and hid the words `standard time`. It also matched `Australian Central Coast`. The list now has whole names, as for America
+(`australian_standard_time_contradicts_a_flag_with_daylight_saving_time`).
+
+## Sites that passed for zones
+
+The same tester found that `Turku local time`, `Local time in London, Ontario` and `Near real time UK rainfall` refused a file with the right flag. Stems such as `turk*` matched other names, and any place beside a word for time counted.
+Those stems are now whole words. A place is ignored after `real time`, before a further capitalized word, and beside `local` or `in` if it has a listed namesake (`name_of_a_site_near_a_word_for_time_states_no_zone`).
+The cost is that `London local time` no longer reveals a wrong flag, which is an expected failure. Removing the whole rule would have lost `Sydney time` too.

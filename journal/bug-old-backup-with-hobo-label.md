@@ -8,3 +8,6 @@ it rejected the `$key` rows, and renamed the field.
 **Fix.** `Label::is_stored_header` has the forms of the released parser only. A foreign file with such a header in exactly the form of an export keeps it as its label, as before.
 
 **Test.** `export_of_an_earlier_release_keeps_a_label_that_import_now_splits`.
+
+**What remains.** An independent tester (a model) found that a979d28 stored more forms unchanged, such as `Temp °C`. Its CSV backups with such a label count as foreign, as they do in d77054e3
+(`export_of_the_first_release_keeps_a_label_with_a_trailing_unit`, an expected failure).

@@ -258,7 +258,8 @@ async fn stalled_bodies_of_two_stations_leave_room_for_a_large_write() {
     let (cluster, client, _connections) = stall_bodies(&scopes, "batch").await;
     let is_written = async || client.put("b/key", vec![1; 300_000]).await.is_ok();
     wait_until("the write displaces the stalled bodies", is_written).await;
-    assert!(cluster.get_client(0).get("b/key").await.unwrap().is_some());
+    let entry = cluster.get_client(0).get("b/key").await.unwrap().unwrap();
+    assert_eq!(entry.value, vec![1; 300_000]);
 }
 
 /// A known issue: each scan holds 49 MB and counts for 20 MB, and reads have a budget of 48 MB.

@@ -15,9 +15,13 @@ const ZONE_NAMES: &[(&[&str], &str)] = &[
          tiempo universal, hora universal, tempo universal, tempo universale, wereldtijd, universele tijd, \
          czas uniwersalny, světový čas, universell tid, всемирное время, всемирному времени, 世界时, 世界時",
     ),
-    (&["AEST", "AEDT"], "australian eastern"),
-    (&["ACST", "ACDT"], "australian central"),
-    (&["AWST"], "australian western"),
+    (&["AEST"], "australian eastern standard time"),
+    (&["AEDT"], "australian eastern daylight, australian eastern summer time"),
+    (&["AEST", "AEDT"], "australian eastern time"),
+    (&["ACST"], "australian central standard time"),
+    (&["ACDT"], "australian central daylight, australian central summer time"),
+    (&["ACST", "ACDT"], "australian central time"),
+    (&["AWST"], "australian western standard time, australian western time"),
     (&["EST"], "eastern standard time, heure normale de l est"),
     (&["EDT"], "eastern daylight time, heure avancée de l est"),
     (&["EST", "EDT"], "eastern time, heure de l est"),
@@ -193,10 +197,10 @@ fn parse_zones(words: &[Word], index: usize) -> Vec<String> {
         }
     };
     if let Some((zones, _)) = ZONE_NAMES.iter().find(|(_, names)| names.split(", ").any(has_name)) {
-        let is_other_name =
-            words[..index].last().is_some_and(|word| word.is_among(&["australian"]))
-                || words.get(index + 2).is_some_and(|word| word.is_among(&["series"]))
-                || *zones == [STANDARD_TIME] && is_joined_with_summer_time(words, index);
+        let is_other_name = *zones != [STANDARD_TIME]
+            && words[..index].last().is_some_and(|word| word.is_among(&["australian"]))
+            || words.get(index + 2).is_some_and(|word| word.is_among(&["series"]))
+            || *zones == [STANDARD_TIME] && is_joined_with_summer_time(words, index);
         return zones.iter().filter(|_| !is_other_name).map(ToString::to_string).collect();
     }
     let following = Vec::from_iter(following.take(3));

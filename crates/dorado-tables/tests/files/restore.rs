@@ -438,3 +438,12 @@ fn export_of_an_earlier_release_keeps_a_label_that_import_now_splits() {
     let contents = "station,time,Temp (°F) #1001\nhobo,2025-01-01T00:00:00.000Z,41.5\n";
     assert_eq!(import_fields(contents, &ImportOptions::default()), ["Temp (°F) #1001:41.5"]);
 }
+
+/// A known issue: a979d28 stored this header unchanged, and later releases split it.
+#[test]
+#[should_panic(expected = "the label is renamed")]
+fn export_of_the_first_release_keeps_a_label_with_a_trailing_unit() {
+    let contents = "station,time,Temp °C\n8812,2025-01-01T00:00:00.000Z,1.5\n";
+    let fields = import_fields(contents, &ImportOptions::default());
+    assert_eq!(fields, ["Temp °C:1.5"], "the label is renamed");
+}

@@ -256,6 +256,8 @@ fn zone_that_is_named_by_its_place_must_agree_with_the_flag() {
         ("Saat dilimi: Türkiye", "+03:00"),
         ("All readings in Sydney time", "+10:00"),
         ("New York local time", "-04:00"),
+        ("Local time in New York", "-04:00"),
+        ("London time in 24 h", "+01:00"),
         ("Time zone: Tokyo", "+09:00"),
         ("Datos en hora de Chile", "-04:00"),
         ("Ajat ovat Suomen aikaa", "+03:00"),
@@ -266,6 +268,59 @@ fn zone_that_is_named_by_its_place_must_agree_with_the_flag() {
         assert!(error.contains("but --time-zone has another offset"), "{line}: {error}");
         assert!(import_bytes(&contents, &create_station_options(zone)).is_ok(), "{line}");
     }
+}
+
+#[test]
+fn australian_standard_time_contradicts_a_flag_with_daylight_saving_time() {
+    let import_file = |name: &str, zone: &str| {
+        let contents = format!("# Times are Australian {name}\ntime,t\n2026-01-13 12:00,1\n");
+        import_bytes(contents, &create_station_options(zone))
+    };
+    for (name, wrong_zone, zone, expected_time) in [
+        ("Eastern Standard Time", "Australia/Sydney", "Australia/Brisbane", "02:00"),
+        ("Central Standard Time", "Australia/Adelaide", "Australia/Darwin", "02:30"),
+        ("Western Standard Time", "Australia/Brisbane", "Australia/Perth", "04:00"),
+        ("Standard Time", "Australia/Sydney", "+10:00", "02:00"),
+        ("Eastern Daylight Time", "Australia/Brisbane", "Australia/Sydney", "01:00"),
+        ("Central Daylight Time", "Australia/Darwin", "Australia/Adelaide", "01:30"),
+        ("Eastern Time", "Australia/Perth", "Australia/Sydney", "01:00"),
+    ] {
+        let result = import_file(name, wrong_zone);
+        assert!(result.is_err_and(|error| error.contains("another offset")), "{name}");
+        let readings = import_file(name, zone).unwrap();
+        assert!(readings[0].starts_with(&format!("8812/2026-01-13T{expected_time}")), "{name}");
+    }
+}
+
+#[test]
+fn name_of_a_site_near_a_word_for_time_states_no_zone() {
+    let cases = [
+        ("Turku local time", "Europe/Helsinki"),
+        ("Germantown local time", "America/New_York"),
+        ("Türkheim Ortszeit", "Europe/Berlin"),
+        ("Local time in London, Ontario", "America/Toronto"),
+        ("Local time in Melbourne, Florida", "America/New_York"),
+        ("Athens local time", "America/New_York"),
+        ("Local time Indian Creek gauge", "America/Chicago"),
+        ("Real time Turkey Creek gauge", "America/Chicago"),
+        ("Near real time UK rainfall", "UTC"),
+        ("Saatlik Türkiye verileri", "UTC"),
+        ("Australian Central Coast weather", "Australia/Sydney"),
+    ];
+    let refused_cases = Vec::from_iter(cases.into_iter().filter(|(line, zone)| {
+        let contents = format!("# {line}\ntime,t\n2026-01-13 12:00,1\n2026-07-13 12:00,2\n");
+        !import_bytes(contents, &create_station_options(zone)).is_ok_and(|rows| rows.len() == 2)
+    }));
+    assert_eq!(refused_cases, []);
+}
+
+/// A known issue: the site may be London in Ontario.
+#[test]
+#[should_panic(expected = "the city in the comment is ignored")]
+fn local_time_of_a_city_with_a_namesake_must_agree_with_the_flag() {
+    let contents = "# London local time\ntime,t\n2026-07-15 12:00,1\n";
+    let result = import_bytes(contents, &create_station_options("Europe/Berlin"));
+    assert!(result.is_err(), "the city in the comment is ignored");
 }
 
 /// A known issue: no list has every name of every zone.
