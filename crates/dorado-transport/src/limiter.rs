@@ -126,6 +126,11 @@ impl RateLimiter {
         self.lock_and_refill().share = share;
     }
 
+    /// Returns the bytes that were charged and are not yet earned.
+    pub fn get_debt_bytes(&self) -> f64 {
+        -self.lock_and_refill().balance_bytes.min(0.0)
+    }
+
     pub fn is_class_waiting(&self, class: TrafficClass) -> bool {
         !self.bucket.lock().waiters[class.get_priority_index()].is_empty()
     }

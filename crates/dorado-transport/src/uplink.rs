@@ -86,6 +86,9 @@ struct Train {
     byte_count: u64,
     send_seconds: f64,
     answer_seconds: f64,
+    /// True if the debt of the limiter has held the padding back. Handshakes are charged without waiting,
+    /// so at a low estimate they alone can keep it in debt.
+    is_held_by_debt: bool,
 }
 
 impl Train {
@@ -148,7 +151,9 @@ impl Estimator {
         let probe_rate = self.get_probe_rate();
         let sample = if train.get_queue_growth() >= MIN_QUEUE_SECONDS {
             (train.byte_count as f64 / train.answer_seconds).max(MIN_BYTES_PER_SECOND)
-        } else if train.byte_count as f64 / train.send_seconds * MAX_SAMPLE_RATIO >= probe_rate {
+        } else if train.is_held_by_debt
+            || train.byte_count as f64 / train.send_seconds * MAX_SAMPLE_RATIO >= probe_rate
+        {
             probe_rate
         } else {
             // A busy CPU has sent too slowly to test the link.
@@ -223,6 +228,7 @@ impl Markers {
             byte_count: last.sent_bytes - self.sent_bytes,
             send_seconds: (last.sent_at - self.sent_at).as_secs_f64(),
             answer_seconds: find_median(intervals.collect())?,
+            is_held_by_debt: false,
         })
     }
 }
@@ -278,6 +284,8 @@ impl Probe {
             .min(CHUNKS_PER_CONNECTION * self.padded.len());
         let (usual_rate, start) = (limiter.get_bytes_per_second(), Instant::now());
         limiter.set_bytes_per_second(probe_rate.max(usual_rate));
+        let is_held_by_debt =
+            limiter.get_debt_bytes() > (CHUNKS_PER_CONNECTION * CHUNK_BYTES) as f64;
         let (initial_markers, mut first_markers) = (self.send_markers(shared), None);
         for (index, connection) in (1..=chunk_count).zip(self.padded.iter().cycle()) {
             drop(send_padding(connection, CHUNK_BYTES));
@@ -297,7 +305,7 @@ impl Probe {
         let last_delay_seconds = find_median(delays.collect())?;
         let whole = initial_markers.await.ok()??.measure_train(&last)?;
         let tail = first_markers?.await.ok()??.measure_train(&last)?;
-        select_train(whole, tail, last_delay_seconds)
+        select_train(whole, Train { is_held_by_debt, ..tail }, last_delay_seconds)
     }
 }
 
@@ -353,7 +361,7 @@ mod tests {
     fn send_train(estimator: &Estimator, link_rate: f64) -> Train {
         let send_seconds = 80_000.0 / estimator.get_probe_rate();
         let answer_seconds = send_seconds.max(80_000.0 / link_rate);
-        Train { byte_count: 80_000, send_seconds, answer_seconds }
+        Train { byte_count: 80_000, send_seconds, answer_seconds, is_held_by_debt: false }
     }
 
     /// Probes a link of `link_rate`, and returns true if that confirms the estimate.
@@ -399,7 +407,12 @@ mod tests {
             let byte_count = estimator.get_probe_rate() * send_seconds;
             let answer_seconds = (byte_count / 625_000.0).min(send_seconds + 0.1);
             let byte_count = byte_count as u64;
-            estimator.record_train(Train { byte_count, send_seconds, answer_seconds });
+            estimator.record_train(Train {
+                byte_count,
+                send_seconds,
+                answer_seconds,
+                is_held_by_debt: false,
+            });
         }
         assert_eq!(estimator.get_estimate().map(|rate| (rate / 1e3).round()), Some(625.0));
     }
@@ -410,15 +423,41 @@ mod tests {
         settle_estimate(estimator, LIMIT);
         assert!(!probe_link(estimator, 100_000.0));
         for _ in 0..5 {
-            let train = Train { byte_count: 80_000, send_seconds: 2.0, answer_seconds: 2.0 };
+            let train = Train {
+                byte_count: 80_000,
+                send_seconds: 2.0,
+                answer_seconds: 2.0,
+                is_held_by_debt: false,
+            };
             assert!(!estimator.record_train(train));
         }
         assert_eq!(estimator.get_estimate(), Some(LIMIT));
     }
 
+    #[test]
+    fn debt_of_the_limiter_keeps_only_a_queued_link_at_the_lowest_estimate() {
+        for (answer_seconds, expected) in [(0.19, 64_000.0), (0.5, MIN_BYTES_PER_SECOND)] {
+            let estimator = &mut Estimator { limit: LIMIT, samples: VecDeque::new() };
+            estimator.record_overflow(0.0);
+            let train = Train {
+                byte_count: 3000,
+                send_seconds: 0.19,
+                answer_seconds,
+                is_held_by_debt: true,
+            };
+            (0..3).for_each(|_| _ = estimator.record_train(train));
+            assert_eq!(estimator.get_estimate(), Some(expected));
+        }
+    }
+
     /// Returns a train of 20 Mbit/s.
     fn create_train(byte_count: u64, answer_seconds: f64) -> Train {
-        Train { byte_count, send_seconds: byte_count as f64 / LIMIT, answer_seconds }
+        Train {
+            byte_count,
+            send_seconds: byte_count as f64 / LIMIT,
+            answer_seconds,
+            is_held_by_debt: false,
+        }
     }
 
     #[test]
