@@ -90,6 +90,22 @@ The last three ran on a busy host, and differ from the second also by 57f897a7, 
 
 The fixes cost nothing that these runs show. Only the first two pairs had comparable hosts. The slow cold scans of 1d01015e appeared in one run of three, so the runs agree with their fix, but do not prove it.
 
+## `field` after the last fixes
+
+The commits alternated on one quiet machine, with the load generator of bae00a7b. All six runs were valid, and no request failed.
+
+| Commit, seed | Scan p50, p99, ms | Cold p50, maximum, ms | Write p50, p99, ms | Peers' cores | Dials/s | Cores withheld by the host |
+| --- | --- | --- | --- | --- | --- | --- |
+| d77054e3, 1 | 623, 2,291 | 1,040, 2,625 | 326, 1,983 | 13.4 | 94 | 0.3 |
+| bae00a7b, 1 | 534, 1,514 | 927, 1,532 | 312, 1,363 | 11.5 | 68 | 0.5 |
+| d77054e3, 2 | 682, 2,109 | 1,240, 3,270 | 329, 1,835 | 13.8 | 84 | 0.1 |
+| bae00a7b, 2 | 560, 1,431 | 923, 1,559 | 328, 1,370 | 12.8 | 63 | 0.1 |
+| d77054e3, 3 | 633, 2,003 | 1,213, 2,442 | 324, 1,863 | 12.9 | 89 | 0.2 |
+| bae00a7b, 3 | 608, 1,807 | 952, 1,807 | 335, 1,591 | 14.2 | 76 | 0.2 |
+
+Fixes and speed work together lower the p99 in each pair, by 10 to 34%. The runs do not separate the two, and all miss the goal of 1.4 s. In the slowest 1%, about three quarters of the time is still the transfer.
+A later change of the [uplink estimate](bug-limiter-debt-holds-the-uplink-estimate.md) is not in these runs.
+
 ## Runs that measured nothing
 
 I guessed that 70 peers on shaped links need under 10 cores, and ran cases side by side. They need 20 to 25, of which the generator's delay threads take 6 or 7.

@@ -31,3 +31,10 @@ fn same_seed_gives_same_trace() {
     assert_eq!(reports, run_seeds());
     assert_ne!(reports[0].trace_hash, reports[1].trace_hash);
 }
+
+/// Every commit of this seed takes about 3.6 s. A change of the protocol may need another such seed.
+#[test]
+#[should_panic(expected = "RequestHang")]
+fn write_on_slow_disks_ends_within_eight_timeouts() {
+    assert_eq!(run_seed(54_001_973, &[]).result, Ok(()));
+}
