@@ -50,6 +50,13 @@ impl HolderEvidence {
         HolderEvidence { synced_epochs, ..if self.epoch < other.epoch { other } else { self } }
     }
 
+    /// Returns the same with only the holders that `other` has too.
+    pub fn intersect(self, other: HolderEvidence) -> HolderEvidence {
+        let synced_epochs =
+            std::array::from_fn(|index| self.synced_epochs[index].min(other.synced_epochs[index]));
+        HolderEvidence { synced_epochs, ..self }
+    }
+
     /// Returns the same without its holders, for an archive that may lack some of their entries.
     pub fn without_holders(self) -> HolderEvidence {
         HolderEvidence { synced_epochs: [0; SLOT_COUNT], ..self }

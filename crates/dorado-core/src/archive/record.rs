@@ -108,6 +108,16 @@ impl Archive {
             () => released,
         }
     }
+
+    /// Removes the holders that may have released a key, for a copy that has a row from that key's `replicas`.
+    /// The row may be older than the released one, so those holders do not confirm it.
+    pub fn remove_released_holders(&mut self, replicas: &[ArchivedReplica]) {
+        let unreleased = (replicas.iter())
+            .filter(|replica| replica.generation == self.generation)
+            .filter(|replica| replica.entry.is_some() || replica.closed_generation.is_none())
+            .fold(HolderEvidence::default(), |union, replica| union.unite(replica.evidence));
+        self.evidence = self.evidence.intersect(unreleased);
+    }
 }
 
 /// What one [`Archive`] has for one key.

@@ -387,11 +387,15 @@ impl Recovery {
         let states = sources.list_archives(archive.generation, &archive.rectangle);
         let archive = archive.unite_sources(&Vec::from_iter(states.map(|(_, x)| &x.archive)));
         let (mut next_key, mut result) = (Some(archive.rectangle.interval.start.clone()), Ok(()));
+        let mut copy = archive.clone();
         while let Some(start) = next_key.filter(|_| !targets.is_empty()) {
             let (inventory, rows);
             (inventory, rows, next_key) = self.read_part(sources, &archive, start, true).await?;
             if !inventory.has_known_spans(sources, &archive) {
                 return Err(RequestError::Unavailable("a merge has changed the archive".into()));
+            }
+            for row in &rows {
+                copy.remove_released_holders(&inventory.list_replicas(&row.key));
             }
             let mut decoder = Decoder::default();
             let encode_row = |row: &ArchivedRow| {
@@ -418,7 +422,7 @@ impl Recovery {
                 let Archive { generation, rectangle, evidence, .. } = &archive;
                 let copy_id = compute_copy_id(&(generation, rectangle, evidence, index));
                 let page = ArchivePage {
-                    archive: Archive { copy_id, ..archive.clone() },
+                    archive: Archive { copy_id, ..copy.clone() },
                     rows: rows.iter().zip(&encoded).map(create_row).collect(),
                 };
                 match self.store_archive_page(target, page, next_key.is_none(), false).await {

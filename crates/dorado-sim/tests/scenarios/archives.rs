@@ -5,6 +5,7 @@
 mod departures;
 mod late_returns;
 mod overlaps;
+mod repaired_copies;
 
 use std::collections::{BTreeMap, BTreeSet};
 
