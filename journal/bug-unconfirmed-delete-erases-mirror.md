@@ -6,7 +6,7 @@
 
 **Cause.** A merge copied an unconfirmed delete over a value like a confirmed one. Only a retraction records a closed loss, archives the value and is counted.
 
-**Fix.** An unconfirmed delete over a value is a retraction, also with `accept-restore --force`. Keeping the value was rejected: it is known to be outdated, whatever followed the delete.
+**Fix.** An unconfirmed delete over a value is a retraction, also with `accept-restore --force`. Keeping the value was rejected: it is known to be outdated, whatever followed the delete. A purged delete is [copied instead](bug-retracted-delete-is-revived.md).
 
 **Cost.** A mirror keeps the rows of such deletes until `--prune`, even if they were the last writes.
 

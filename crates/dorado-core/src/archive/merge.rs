@@ -250,12 +250,18 @@ impl ArchivedKey<'_> {
             .filter(|generation| !self.is_exhausted(**generation))
             .filter_map(|&generation| Some((generation, self.find_last_write(generation)?)));
         last_writes.reduce(|earlier, later| {
-            // The merge that has made a copy has released most rows of its original.
+            // The merge that has made a copy has released most rows of its original. An acceptance releases none.
             let is_confirmed_copy = !later.1.is_tombstone
                 && get_value_hash(earlier.1) == get_value_hash(later.1)
                 && !self.is_confirmed(earlier.0)
-                && self.is_confirmed(later.0);
-            if self.supersedes(earlier, later.1) && !is_confirmed_copy { earlier } else { later }
+                && self.is_confirmed(later.0)
+                && self.collect_evidence(earlier.0, |x| self.is_released(x)).count_holders() > 0;
+            // An import that has followed the purge of a client's delete is later than that delete.
+            let is_deleted = later.1.get_origin() == Origin::Backup
+                && (self.list_replicas(later.0).filter_map(|replica| replica.entry))
+                    .any(|entry| entry.is_tombstone && is_original(later.0, entry));
+            let is_superseded = self.supersedes(earlier, later.1);
+            if is_superseded && !is_confirmed_copy && !is_deleted { earlier } else { later }
         })
     }
 
@@ -300,8 +306,23 @@ impl ArchivedKey<'_> {
             true => Some(MergeStep::Copy(newest)),
             // An imported value may be the only copy, and may differ from `newest` only in its encoding.
             false if self.current.is_some_and(|entry| entry.get_origin() == Origin::Backup) => None,
+            // The release of other rows ends the evidence of an implied delete, so only this tombstone records it.
+            // Every archived value would supersede that of a retraction.
+            false if newest.version.write_id == IMPLIED_WRITE_ID => {
+                current_hash.map(|_| MergeStep::Copy(newest))
+            }
             false => current_hash.map(|_| MergeStep::Retract),
         }
+    }
+
+    /// Returns true if `step` deletes the key's value, although its last write may be a value.
+    pub fn is_loss(&self, step: MergeStep) -> bool {
+        let is_unconfirmed_delete = |(generation, entry): (u32, Entry)| {
+            entry.is_tombstone && !self.is_confirmed(generation)
+        };
+        step == MergeStep::Retract
+            || self.current.and_then(get_value_hash).is_some()
+                && self.find_pending_write().is_some_and(is_unconfirmed_delete)
     }
 
     /// Returns each archived write with its generation and status, newest first.
@@ -514,6 +535,33 @@ mod tests {
             (Some(Entry::new(version, None)), &Descriptor { has_open_loss: false, ..open });
         let key = ArchivedKey { replicas, current, descriptor, accepts_unconfirmed: false };
         assert_eq!(key.plan_merge(|_| true), Some(MergeStep::Copy(copy)));
+    }
+
+    /// Plans a merge in generation 2 over an import. Generation 0 has `older`, and generation 1 has `later`.
+    fn plan_merge_over_import(older: ArchivedReplica, later: &[Entry]) -> Option<MergeStep> {
+        let create_later =
+            |&entry| ArchivedReplica { generation: 1, ..create_replica(14, Some(entry), None) };
+        let replicas = Vec::from_iter(later.iter().map(create_later).chain([older]));
+        let import = create_value(compute_first_counter(2) + 1, Origin::Backup, b"corrected");
+        plan_acceptance(&replicas, Some(import), 2)
+    }
+
+    #[test]
+    fn accepted_copy_of_an_unconfirmed_value_replaces_no_import() {
+        let spare = create_replica(0, Some(create_value(1, Origin::Client, b"outdated")), None);
+        let copy = create_value(compute_first_counter(1) + 1, Origin::Archive, b"outdated");
+        assert_eq!(plan_merge_over_import(spare, &[copy]), None);
+    }
+
+    #[test]
+    fn archived_import_that_has_undone_a_purged_delete_outranks_older_generations() {
+        let outdated = create_value(1, Origin::Client, b"outdated");
+        let holders = create_replica(14, Some(outdated), None);
+        let counter = compute_first_counter(1) + 1;
+        let delete = Entry::new(Version { counter, write_id: WriteId(7) }, None);
+        let import = create_value(counter + 1, Origin::Backup, b"corrected");
+        assert_eq!(plan_merge_over_import(holders, &[delete, import]), None);
+        assert_eq!(plan_merge_over_import(holders, &[import]), Some(MergeStep::Copy(outdated)));
     }
 
     #[test]

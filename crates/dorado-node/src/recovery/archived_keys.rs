@@ -251,14 +251,16 @@ impl Recovery {
     ) -> Result<Vec<bool>, RequestError> {
         self.archive_accepted_entries(writes).await?;
         let indexes = self.select_current_writes(inventory, writes).await?;
-        let retracted = indexes.iter().map(|&index| &writes[index]);
+        let lost = (indexes.iter().map(|&index| &writes[index]))
+            .filter(|(state, step, _)| state.as_archived_key().is_loss(*step));
+        let lost = Vec::from_iter(lost);
         let retracted = Vec::from_iter(
-            (retracted.filter(|write| write.1 == MergeStep::Retract))
+            (lost.iter().filter(|write| write.1 == MergeStep::Retract))
                 .filter_map(|(state, ..)| Some((state.key.clone(), state.current?.version))),
         );
         // Without a new closed loss, a mirror would take a retraction for a client's delete.
-        let retracted_keys = Vec::from_iter(retracted.iter().map(|(key, _)| key.clone()));
-        self.record_lost_keys(retracted_keys.clone()).await?;
+        let lost_keys = Vec::from_iter(lost.iter().map(|(state, ..)| state.key.clone()));
+        self.record_lost_keys(lost_keys.clone()).await?;
         self.archive_values(retracted).await;
         let mut outcomes = vec![false; writes.len()];
         let is_deferred = |index: usize| writes[index].0.as_archived_key().has_retraction();
@@ -286,7 +288,7 @@ impl Recovery {
             }
         }
         // A mirror may have seen the first record while the values were still readable.
-        self.record_lost_keys(retracted_keys).await.map(|()| outcomes)
+        self.record_lost_keys(lost_keys).await.map(|()| outcomes)
     }
 
     /// Returns true if the newest known descriptor has expired `key`.

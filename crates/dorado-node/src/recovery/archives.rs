@@ -78,7 +78,8 @@ impl Recovery {
             if !late.is_empty() {
                 let outcomes = self.apply_late_writes(&inventory, &late, authority).await?;
                 let applied = late.iter().zip(&outcomes).filter(|(_, is_applied)| **is_applied);
-                let retracted = applied.clone().filter(|(write, _)| write.1 == MergeStep::Retract);
+                let retracted =
+                    applied.clone().filter(|(write, _)| write.0.as_archived_key().is_loss(write.1));
                 report.retracted_count += retracted.count();
                 let merged = applied.filter(|(write, _)| !rewritten_keys.contains(&write.0.key));
                 report.merged_count += merged.filter(|(write, _)| write.2.is_some()).count();

@@ -217,6 +217,36 @@ fn unconfirmed_delete_of_an_accepted_value_is_a_new_closed_loss() {
 }
 
 #[test]
+fn unconfirmed_purged_delete_is_a_new_closed_loss() {
+    assert_retraction_is_a_closed_loss("purged");
+}
+
+#[test]
+fn second_acceptance_revives_no_key_whose_purged_delete_five_holders_have_shown() {
+    run_outside_history(build_options(1000), async |cluster| {
+        let (holders, spares) = start_range(cluster, 28).await;
+        // The span of the released rows, from `before` to this key, contains the deleted keys.
+        write_value(cluster, holders[0], "unchanged", Some("before")).await;
+        wait_for_spare_count(cluster, 14).await;
+        dorado_sim::check_spares(cluster, STEP_TIMEOUT).await.unwrap();
+        kill_peers(cluster, &spares);
+        let keys = ["deleted/new", "deleted/old"];
+        delete_and_purge(cluster, holders[0], &keys).await;
+        cluster.sleep(4 * FAILURE_TIMEOUT).await;
+        kill_peers(cluster, &holders);
+        start_peers(cluster, &spares);
+        cluster.sleep(20 * FAILURE_TIMEOUT).await;
+        accept_restore(cluster, spares[0], 1).await;
+        assert_values(cluster, spares[0], &keys.map(|key| (key, Some("before")))).await;
+
+        return_and_merge(cluster, &holders[..5], spares[0]).await;
+        assert_values(cluster, spares[0], &keys.map(|key| (key, None))).await;
+        accept_archives(cluster, spares[0]).await;
+        assert_values(cluster, spares[0], &keys.map(|key| (key, None))).await;
+    });
+}
+
+#[test]
 fn backup_that_is_imported_after_a_late_retraction_yields_to_the_other_holders() {
     run_outside_history(build_options(1000), async |cluster| {
         let (holders, peer) = accept_outdated_spares(cluster).await;
